@@ -15,6 +15,7 @@ public final class TuningSwitches {
           "flushes-per-step",
           "group-rounds",
           "group-size",
+          "hops-per-step",
           "min-slice-rows",
           "partitioner",
           "partitions-per-worker",

@@ -331,14 +331,16 @@ final class Balancer {
             .setIdleNanos(loop.nanoTime() - unit.lastTaskNanos);
     UnitTotals globalTotals = board.findGlobalTotals();
     if (globalTotals != null) {
-      state.setGlobalTotals(TotalsCodec.encodeTotals(globalTotals));
+      state
+          .setGlobalTotals(TotalsCodec.encodeTotals(globalTotals))
+          .setHasConstantTotals(board.hasConstantTotals());
     }
     table.releaseUnit(unit);
     unit.generation = -1;
     if (unit.unit != null) {
       unit.unit.releaseState();
     }
-    links.addToBalance(1);
+    links.addToBalance(1, unit.residual);
     undeliveredStateCount++;
     links.send(
         unit.otherHolder,
@@ -366,7 +368,9 @@ final class Balancer {
     if (!isCurrent) {
       return;
     }
-    if (board.findGlobalTotals() == null && state.hasGlobalTotals()) {
+    if (state.getHasConstantTotals()) {
+      board.setConstantTotals(TotalsCodec.decodeTotals(state.getGlobalTotals()));
+    } else if (board.findGlobalTotals() == null && state.hasGlobalTotals()) {
       board.setGlobalTotals(TotalsCodec.decodeTotals(state.getGlobalTotals()));
     }
     expectedUnits.remove(unit);
@@ -375,7 +379,7 @@ final class Balancer {
     unit.phase = HeldUnit.PHASES.get(state.getPhase());
     unit.residual = state.getResidual();
     unit.lastTaskNanos = loop.nanoTime() - state.getIdleNanos();
-    links.addToBalance(-1);
+    links.addToBalance(-1, unit.residual);
     table.acquireUnit(unit);
     control.recordReassignment(unit.index, unit.otherHolder);
   }

@@ -30,7 +30,7 @@ final class Combiner {
 
   /** Runs in a task. Changes of earlier generations are dropped. */
   synchronized List<Parcel> combineParcels(
-      List<Parcel> parcels, long taskGeneration, double residual) {
+      List<Parcel> parcels, long taskGeneration, double residual, boolean isUrgent) {
     if (relay == null || list == null) {
       relay = factory.get();
       list = relay.listTargets();
@@ -54,8 +54,11 @@ final class Combiner {
         relay.addSection(parcel.section());
       }
     }
-    for (Section section :
-        totals.isEmpty() ? relay.drainSections(residual) : relay.combineTotals(totals)) {
+    List<Section> sections =
+        !totals.isEmpty()
+            ? relay.combineTotals(totals)
+            : isUrgent ? relay.drainUrgentSections() : relay.drainSections(residual);
+    for (Section section : sections) {
       results.add(new Parcel(section, section.getSource() < 0 ? null : list));
     }
     pendingChange = relay.getPendingChange();

@@ -9,6 +9,7 @@ import io.stagger.worker.fixedpoint.eager.proto.Epoch;
 import io.stagger.worker.fixedpoint.eager.proto.Message;
 import io.stagger.worker.fixedpoint.eager.proto.Report;
 import io.stagger.worker.fixedpoint.eager.proto.WorkerStatus;
+import io.stagger.worker.fixedpoint.unit.ExchangeMode;
 import io.stagger.worker.fixedpoint.unit.UnitJob;
 import io.stagger.worker.fixedpoint.unit.UnitTotals;
 import io.stagger.worker.runtime.Channel;
@@ -24,21 +25,17 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One worker of a fixed-point job. It connects the state machines, and chooses the next task. */
-final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureDetector.Listener {
+/** One worker of a fixed-point job. It creates the state machines, and passes events to them. */
+final class Driver
+    implements UnitRunner.Listener,
+        EagerTasks.Listener,
+        ReportTree.Listener,
+        FailureDetector.Listener {
   private static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 15_000;
-
-  /** How often the mean link is flushed while a worker runs each of its units once. */
-  private static final int DEFAULT_FLUSHES_PER_STEP = 2;
-
-  /** The limits of the time between two messages to one neighbor, while there is news. */
-  private static final long MIN_MESSAGE_INTERVAL_NANOS = 1_000_000;
-
-  private static final long MAX_STATUS_INTERVAL_NANOS = 25_000_000;
 
   private final StageContext context;
   private final UnitJob job;
-  private final TaskExecutor executor;
+
   private final Grid grid;
   private final StatusBoard board;
   private final Links links;
@@ -55,15 +52,11 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
   private final Recovery recovery;
   private final CheckpointTimer timer;
   private final EpochRoot root;
-  private final int flushesPerStep;
-
-  /** The number of lanes that this worker's tasks have earned a flush for. */
-  private double flushCredit;
+  private final Scheduler scheduler;
 
   private boolean isScheduling;
   private boolean needsScheduling;
-  private boolean hasTimer;
-  private boolean isReducing;
+
   private boolean hasHandedOver;
 
   Driver(
@@ -75,13 +68,12 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
       Checkpointer checkpointer,
       UnitJob job) {
     this.context = context;
-    this.executor = executor;
+
     this.job = job;
     StageAssignment assignment = context.getAssignment();
     EventLoop loop = context.getEventLoop();
     JobParameters switches = TuningSwitches.parse(assignment.getSpec());
-    flushesPerStep =
-        TuningSwitches.parseCount(switches, "flushes-per-step", DEFAULT_FLUSHES_PER_STEP, 1, 64);
+
     int checkpointMillis =
         TuningSwitches.parseCount(
             switches,
@@ -95,7 +87,7 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
 
     grid = new Grid(topology);
     board = new StatusBoard(grid, job);
-    links = new Links(grid, loop, channel, board);
+    links = new Links(grid, loop, channel, board, job.getMode() == ExchangeMode.MINIMA);
     inboxes =
         new Inboxes(grid.getUnitCount(), topology.getWorker(grid.getLocalSlot()).getMemoryBytes());
     table = new UnitTable(grid, links, board, context, assignment.getSource());
@@ -119,6 +111,22 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
             loop, Duration.ofMillis(checkpointMillis), assignment.getEarlierAttemptCount());
     root =
         new EpochRoot(context, grid, job, executor, tree, board, planner, timer, this::startEpoch);
+    EagerTasks tasks =
+        new EagerTasks(grid, job, loop, executor, links, board, inboxes, table, runner, this);
+    scheduler =
+        new Scheduler(
+            loop,
+            switches,
+            executor,
+            links,
+            table,
+            meter,
+            loader,
+            exchange,
+            runner,
+            tasks,
+            balancer,
+            () -> runAndSchedule(() -> {}));
     board.setStatusSource(this::createStatus);
   }
 
@@ -135,7 +143,7 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
     WorkerStatus.Builder status =
         WorkerStatus.newBuilder()
             .setResidual(runner.estimateResidual())
-            .setMessageBalance(links.getMessageBalance())
+            .setBalance(links.getBalance())
             .setIsCongested(inboxes.isCongested());
     balancer.addLoad(status);
     meter.addRates(status);
@@ -155,7 +163,7 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
     recovery.startEpoch(epoch);
     table.startEpoch(epoch);
     runner.startEpoch(epoch);
-    flushCredit = 0;
+
     if (epoch.getId() > 0 && grid.isInLocalGroup(epoch.getRoot())) {
       links.announceEpoch();
     }
@@ -172,7 +180,7 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
 
   void onMessage(int sender, Message message, ByteBuffer payload) {
     // The message must be handled before any task or transition of the epoch that it starts.
-    runBeforeScheduling(() -> {
+    handleEvent(() -> {
       if (message.hasEpoch() && message.getEpochId() > links.getEpoch().getId()) {
         startEpoch(message.getEpoch());
       }
@@ -201,8 +209,7 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
     if (message.hasClaims()) {
       table.applyClaims(sender, message.getClaims());
     } else if (message.hasFrame()) {
-      inboxes.addFrame(message.getFrame(), payload);
-      links.addToBalance(-1);
+      links.addToBalance(-1, inboxes.addFrame(message.getFrame(), payload));
     } else if (message.hasDirective()) {
       tree.onDirective(message.getDirective());
     } else {
@@ -216,7 +223,7 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
       context.restartStage("a fixed round count needs every unit in the same round");
       return;
     }
-    runBeforeScheduling(() -> {
+    handleEvent(() -> {
       for (int slot : lostSlots) {
         recovery.recordLoss(slot);
         resetSlot(slot);
@@ -247,6 +254,10 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
       runner.setPublishedTotals(TotalsCodec.decodeTotals(directive.getPublished()));
       return;
     }
+    if (directive.hasConstantTotals()) {
+      board.setConstantTotals(TotalsCodec.decodeTotals(directive.getConstantTotals()));
+      return;
+    }
     if (!root.isRoot()) {
       planner.setProgress(directive.getProgress());
     }
@@ -254,15 +265,22 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
   }
 
   @Override
-  public void onEagerTask(double workShare, StatusBoard.Reduction reduction) {
-    // A frame has a fixed cost, so sparse tasks earn fewer of them.
-    double laneCount = exchange.getActiveLaneCount();
-    double stepShare = Math.sqrt(workShare) / Math.max(1, table.countOwnedUnits());
-    flushCredit = Math.min(laneCount, flushCredit + laneCount * flushesPerStep * stepShare);
-    applyReduction(reduction);
+  public void onDenseTask() {
+    scheduler.recordDenseTask();
   }
 
-  private void applyReduction(StatusBoard.Reduction reduction) {
+  @Override
+  public void onSparseTask() {
+    scheduler.recordSparseTask();
+  }
+
+  @Override
+  public StatusBoard.Snapshot takeSnapshot() {
+    return board.takeSnapshot(Convergence.computeResidualFactor(planner.getProgress()));
+  }
+
+  @Override
+  public void onReduction(StatusBoard.Reduction reduction) {
     if (board.applyReduction(reduction)) {
       root.onEstimate(reduction);
     }
@@ -279,9 +297,13 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
 
   @Override
   public void onTick() {
-    runBeforeScheduling(() -> {
+    handleEvent(() -> {
       balancer.onTick();
-      recovery.onTick(estimateStepNanos());
+      if (root.isRoot()) {
+        // The root looks at the estimate again, even if no status has changed.
+        board.markChanged();
+      }
+      recovery.onTick(scheduler.estimateStepNanos());
       reportProgress();
     });
   }
@@ -291,11 +313,16 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
 
   @Override
   public void onEvent() {
-    runBeforeScheduling(() -> {});
+    handleEvent(() -> {});
   }
 
   /** Runs {@code action}, and then starts whatever has become possible. Calls may nest. */
-  private void runBeforeScheduling(Runnable action) {
+  private void handleEvent(Runnable action) {
+    scheduler.recordEvent();
+    runAndSchedule(action);
+  }
+
+  private void runAndSchedule(Runnable action) {
     needsScheduling = true;
     if (isScheduling) {
       action.run();
@@ -313,10 +340,6 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
     }
   }
 
-  private long estimateStepNanos() {
-    return meter.estimateStepNanos(table.countOwnedUnits());
-  }
-
   private void scheduleWork() {
     root.startCheckpointIfDue();
     if (!hasFixedRoundCount()) {
@@ -326,94 +349,13 @@ final class Driver implements UnitRunner.Listener, ReportTree.Listener, FailureD
       balancer.sendUnstartedUnits();
     }
     runner.advanceUnits();
-    long intervalNanos = Math.max(MIN_MESSAGE_INTERVAL_NANOS, estimateStepNanos() / flushesPerStep);
-    while (executor.hasFreeThread() && startTask(intervalNanos)) {
-      // Each iteration occupies one thread.
-    }
+    scheduler.startTasks();
     if (!exchange.hasUnsentBatches()) {
       while (writer.startWrite()) {
         // The blocks follow the counted exchange, for which all other workers wait.
       }
     }
-    long statusIntervalNanos = Math.min(MAX_STATUS_INTERVAL_NANOS, 2 * intervalNanos);
-    if (links.getEpoch().getId() >= 0
-        && (isEager() || !table.hasReached(HeldUnit.Phase.PUBLISHED))
-        && links.sendStatus(statusIntervalNanos, this::onEvent)) {
-      startTimer(statusIntervalNanos);
-    }
     reportHandoverIfDone();
-  }
-
-  private boolean isEager() {
-    return links.getEpoch().getSchedule() == Epoch.Schedule.EAGER;
-  }
-
-  /** Starts the most urgent task, and returns whether there was one. */
-  private boolean startTask(long intervalNanos) {
-    if (balancer.startTask()
-        || exchange.startCountedFlush()
-        || loader.startTask()
-        || runner.startCountedTask()) {
-      return true;
-    }
-    if (!isEager() || runner.isAwaitingCertificate()) {
-      return false;
-    }
-    // Changes follow this worker's own part of the counted exchange.
-    boolean sendsChanges = table.hasReached(HeldUnit.Phase.PUBLISHED);
-    int maxLaneCount = Math.ceilDiv(exchange.getActiveLaneCount(), executor.getThreadCount());
-    if (sendsChanges && flushCredit >= 1) {
-      int laneCount = Math.min((int) flushCredit, maxLaneCount);
-      flushCredit -= laneCount;
-      if (exchange.startChangeFlush(laneCount, 0) == Exchange.Outcome.STARTED) {
-        return true;
-      }
-    }
-    if (runner.startEagerTask(this::takeSnapshot)) {
-      return true;
-    }
-    Exchange.Outcome outcome =
-        sendsChanges
-            ? exchange.startChangeFlush(maxLaneCount, intervalNanos)
-            : Exchange.Outcome.NONE;
-    if (outcome == Exchange.Outcome.DEFERRED) {
-      startTimer(intervalNanos);
-    }
-    return outcome == Exchange.Outcome.STARTED || startReduction();
-  }
-
-  private StatusBoard.Snapshot takeSnapshot() {
-    return board.takeSnapshot(Convergence.computeResidualFactor(planner.getProgress()));
-  }
-
-  /** A busy worker reduces the statuses in its tasks, and an idle one here. */
-  private boolean startReduction() {
-    if (isReducing || !board.hasUnreducedStatus() || board.findGlobalTotals() == null) {
-      return false;
-    }
-    isReducing = true;
-    StatusBoard.Snapshot snapshot = takeSnapshot();
-    executor.submitTask(
-        TaskExecutor.Priority.NORMAL,
-        "reduce status",
-        () -> snapshot.reduce(job),
-        reduction ->
-            runBeforeScheduling(() -> {
-              isReducing = false;
-              applyReduction(reduction);
-            }));
-    return true;
-  }
-
-  private void startTimer(long intervalNanos) {
-    if (!hasTimer) {
-      hasTimer = true;
-      context
-          .getEventLoop()
-          .schedule(
-              Duration.ofNanos(Math.min(intervalNanos / 2, MAX_STATUS_INTERVAL_NANOS)),
-              () -> runBeforeScheduling(() -> hasTimer = false));
-    }
   }
 
   /** The death of a worker without units and blocks to write costs one global round. */

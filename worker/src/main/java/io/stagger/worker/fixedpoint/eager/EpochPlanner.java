@@ -1,12 +1,13 @@
 package io.stagger.worker.fixedpoint.eager;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.fixedpoint.eager.proto.Epoch;
 import io.stagger.worker.fixedpoint.eager.proto.Progress;
 import io.stagger.worker.fixedpoint.unit.ExchangeMode;
 import io.stagger.worker.fixedpoint.unit.UnitJob;
-import io.stagger.worker.fixedpoint.unit.UnitTotals;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.TuningSwitches;
 import java.util.BitSet;
@@ -144,9 +145,8 @@ final class EpochPlanner {
                     .setExchanges(countExchanges() + 1)
                     .setGlobalRounds(
                         progress.getGlobalRounds() + (snapshot == Epoch.Snapshot.NONE ? 0 : 1)));
-    UnitTotals constantTotals = board.findConstantTotals();
-    if (constantTotals != null) {
-      next.setConstantTotals(TotalsCodec.encodeTotals(constantTotals));
+    if (board.hasConstantTotals()) {
+      next.setConstantTotals(TotalsCodec.encodeTotals(requireNonNull(board.findGlobalTotals())));
     }
     return addSlots(next, excludedSlots);
   }

@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 final class EpochRoot {
   private static final Logger LOG = LoggerFactory.getLogger(EpochRoot.class);
 
+  /** Only constant aggregates converge under any delay. */
+  private static final int MAX_FRESH_ROUNDS = 12;
+
   /** What the root has received for one epoch. */
   private static final class Round {
     final Epoch epoch;
@@ -325,6 +328,7 @@ final class EpochRoot {
             .setRounds(rounds)
             .build();
     planner.setProgress(progress);
+    fixAggregatesIfDue(estimate);
     boolean isFinal;
     if (definition.getFixedRoundCount() > 0) {
       isFinal = rounds == definition.getFixedRoundCount();
@@ -366,6 +370,12 @@ final class EpochRoot {
     if (target == null || !isRunningTasks(target)) {
       return;
     }
+    if (fixAggregatesIfDue(reduction.estimate())) {
+      tree.sendDirective(
+          Directive.newBuilder()
+              .setConstantTotals(
+                  TotalsCodec.encodeTotals(requireNonNull(board.findGlobalTotals()))));
+    }
     // Rounds are short while the others wait for one worker, so a stall must also take time.
     boolean isStalled =
         isStalled(rounds) && nowNanos - improvementNanos >= improvementNanos - target.startNanos;
@@ -376,6 +386,27 @@ final class EpochRoot {
             || isStalled)) {
       startNextEpoch(target, Epoch.Content.TOTALS, Epoch.Snapshot.FINAL);
     }
+  }
+
+  /**
+   * Fresh aggregates remove the error in the total at once, but then keep every unit changing.
+   * Returns whether they have become constant.
+   */
+  private boolean fixAggregatesIfDue(double estimate) {
+    UnitTotals totals = board.findGlobalTotals();
+    double tolerance = job.getJob().getTolerance();
+    // The geometric mean of the first estimate and the tolerance is half of the way.
+    boolean isDue =
+        estimate * estimate <= planner.getProgress().getFirstEstimate() * tolerance
+            || planner.countRounds() >= MAX_FRESH_ROUNDS;
+    if (!isDue
+        || totals == null
+        || board.hasConstantTotals()
+        || !job.getJob().acceptsConstantAggregates()) {
+      return false;
+    }
+    board.setConstantTotals(totals);
+    return true;
   }
 
   private boolean isRunningTasks(Round target) {

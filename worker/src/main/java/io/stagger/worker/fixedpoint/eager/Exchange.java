@@ -35,7 +35,12 @@ import org.jspecify.annotations.Nullable;
  * section on each link, so a move or a new worker needs no set-up.
  */
 final class Exchange {
-  private static final int MAX_FRAMES_IN_FLIGHT = 2;
+  private static final int MAX_FRAMES_IN_FLIGHT = 4;
+
+  /** Less than this share of a lane's mean residual is not worth a frame. */
+  private static final double MIN_RESIDUAL_SHARE = 1.0 / 64;
+
+  private static final int MAX_WITHHELD_PERIODS = 8;
 
   /** The fixed cost of a message, as the bytes that take as long to send. */
   private static final int MESSAGE_COST_BYTES = 4096;
@@ -53,6 +58,11 @@ final class Exchange {
     final IntList forwardedUnits = new IntArrayList();
 
     double pendingChange;
+
+    /** What the last flush has left as negligible beside {@link #flushResidual}. */
+    double withheldChange;
+
+    double flushResidual;
     boolean isEncoding;
     int framesInFlight;
     long flushNanos;
@@ -67,7 +77,7 @@ final class Exchange {
   /** This worker's part of the counted exchange for one lane. */
   private record Batch(List<Outlet> outlets, int[] units, int unitCount, long token) {}
 
-  private record Plan(Lane lane, Flush flush, Frame frame) {}
+  private record Plan(Lane lane, Flush flush, Frame frame, double change) {}
 
   private final Grid grid;
   private final UnitJob job;
@@ -83,6 +93,7 @@ final class Exchange {
   private @Nullable Routes laneRoutes;
   private int activeLaneCount = 1;
   private int encodingCount;
+  private double encodingChange;
   private int batchCount;
   private long changeFrameCount;
   private long exchangeBytes;
@@ -193,8 +204,8 @@ final class Exchange {
     if (next == null) {
       return false;
     }
-    startFlushes(List.of(planCountedFlush(next, readyUnits.getOrDefault(next, IntList.of()))));
-    return true;
+    return startFlushes(
+        List.of(planCountedFlush(next, readyUnits.getOrDefault(next, IntList.of()))));
   }
 
   private Plan planCountedFlush(Lane lane, IntList forwardedUnits) {
@@ -230,8 +241,9 @@ final class Exchange {
             batch == null ? new int[0] : batch.units(),
             forwards,
             epoch.getGeneration(),
-            epoch.getContent() == Epoch.Content.CHANGES ? board.getResidual() : 0);
-    return new Plan(lane, flush, frame.build());
+            epoch.getContent() == Epoch.Content.CHANGES ? board.getResidual() : 0,
+            false);
+    return new Plan(lane, flush, frame.build(), 0);
   }
 
   /** Returns the number of lanes that had changes at the last flush, at least 1. */
@@ -239,55 +251,108 @@ final class Exchange {
     return activeLaneCount;
   }
 
-  /** What {@link #startChangeFlush} has done. */
-  enum Outcome {
-    STARTED,
-    /** A lane has changes, but its last frame is too recent. */
-    DEFERRED,
-    NONE
-  }
-
   /**
-   * Starts one task for at most {@code maxLaneCount} lanes whose last frame is {@code minAgeNanos}
-   * old. It takes those with the greatest change times age for each byte.
+   * Starts one task for at most {@code maxLaneCount} lanes, and returns whether any has changes. It
+   * takes those with the greatest change times age for each byte.
+   *
+   * @param periodNanos the usual time between two frames of a lane
    */
-  Outcome startChangeFlush(int maxLaneCount, long minAgeNanos) {
+  boolean startChangeFlush(int maxLaneCount, long periodNanos) {
     updatePendingChanges();
     long nowNanos = loop.nanoTime();
-    double minChange =
-        job.getMode() == ExchangeMode.CHANGES
-            ? UnitRunner.MIN_RESIDUAL_SHARE
-                * board.getResidual()
-                / grid.getSlotCount()
-                / lanes.size()
-            : 0;
+    double residual = job.getMode() == ExchangeMode.CHANGES ? board.getResidual() : 0;
+    double minChange = MIN_RESIDUAL_SHARE * residual / grid.getSlotCount() / lanes.size();
     List<Lane> candidates = new ArrayList<>();
-    boolean isDeferred = false;
     activeLaneCount = 0;
     for (Lane lane : lanes.values()) {
-      if (lane.pendingChange <= minChange && !hasQueuedChanges(lane)) {
-        continue;
+      if (2 * residual < lane.flushResidual
+          || nowNanos - lane.flushNanos > MAX_WITHHELD_PERIODS * periodNanos) {
+        lane.withheldChange = 0;
       }
-      activeLaneCount++;
-      if (!lane.isEncoding && lane.framesInFlight < MAX_FRAMES_IN_FLIGHT && isAccepting(lane)) {
-        if (nowNanos - lane.flushNanos >= minAgeNanos) {
+      if (lane.pendingChange - lane.withheldChange > minChange || hasQueuedChanges(lane)) {
+        activeLaneCount++;
+        if (isWritable(lane) && isAccepting(lane)) {
           candidates.add(lane);
-        } else {
-          isDeferred = true;
         }
       }
     }
     activeLaneCount = Math.max(1, activeLaneCount);
-    if (candidates.isEmpty()) {
-      return isDeferred ? Outcome.DEFERRED : Outcome.NONE;
-    }
     candidates.sort(
         Comparator.comparingDouble(lane ->
-            -lane.pendingChange
+            (lane.withheldChange - lane.pendingChange)
                 * (double) (nowNanos - lane.flushNanos)
                 / (double) (lane.frameBytes + MESSAGE_COST_BYTES)));
-    startFlushes(candidates.stream().limit(maxLaneCount).map(this::planChangeFlush).toList());
-    return Outcome.STARTED;
+    return startFlushes(
+        candidates.stream().limit(maxLaneCount).map(this::planChangeFlush).toList());
+  }
+
+  private static boolean isWritable(Lane lane) {
+    return !lane.isEncoding && lane.framesInFlight < MAX_FRAMES_IN_FLIGHT;
+  }
+
+  /**
+   * Starts one task for all lanes with urgent changes, and returns whether there is such a lane.
+   */
+  boolean startUrgentFlush() {
+    if (job.getMode() != ExchangeMode.CHANGES) {
+      return false;
+    }
+    Routes routes = updateLaneUnits();
+    Map<Lane, List<Flush.Forward>> forwards = new LinkedHashMap<>();
+    List<Outbox> outboxes = table.listOutboxes();
+    for (Lane lane : lanes.values()) {
+      lane.pendingChange = sumUrgentChanges(outboxes, lane.units);
+      if (isWritable(lane) && lane.pendingChange > 0) {
+        forwards.put(lane, new ArrayList<>());
+      }
+    }
+    for (int unit : inboxes.listUnits()) {
+      Inbox inbox = inboxes.getInbox(unit);
+      if (inbox.hasUrgentChanges() && isForwarded(unit)) {
+        Lane lane = getLane(routes.getTarget(unit), unit);
+        if (isWritable(lane)) {
+          lane.pendingChange += inbox.getUrgentChange();
+          forwards
+              .computeIfAbsent(lane, _ -> new ArrayList<>())
+              .add(new Flush.Forward(inbox.takeUrgentChanges(), inbox.findCombiner()));
+        }
+      }
+    }
+    List<Outlet> outlets = table.listUrgentOutlets();
+    long generation = links.getEpoch().getGeneration();
+    List<Plan> plans = new ArrayList<>();
+    forwards.forEach((lane, laneForwards) ->
+        plans.add(
+            new Plan(
+                lane,
+                new Flush(lane.sentLists, outlets, lane.units, laneForwards, generation, 0, true),
+                Frame.getDefaultInstance(),
+                lane.pendingChange)));
+    return startFlushes(plans);
+  }
+
+  private static double sumUrgentChanges(List<Outbox> outboxes, int[] units) {
+    double sum = 0;
+    for (Outbox outbox : outboxes) {
+      for (int unit : units) {
+        sum += outbox.getUrgentChange(unit);
+      }
+    }
+    return sum;
+  }
+
+  private boolean isForwarded(int unit) {
+    return !grid.isHeld(unit) || table.isOwnedByOtherHolder(unit);
+  }
+
+  private static double sumPendingChanges(List<Outbox> outboxes, int[] units) {
+    double sum = 0;
+    for (Outbox outbox : outboxes) {
+      for (int unit : units) {
+        sum += outbox.getPendingChange(unit);
+      }
+    }
+    return sum;
   }
 
   private boolean hasQueuedChanges(Lane lane) {
@@ -301,7 +366,7 @@ final class Exchange {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private void updatePendingChanges() {
+  private Routes updateLaneUnits() {
     Routes routes = board.getRoutes();
     if (routes != laneRoutes) {
       laneRoutes = routes;
@@ -311,20 +376,19 @@ final class Exchange {
               unit -> routes.getTarget(unit) == grid.getLocalSlot() ? -1 : routes.getFirstHop(unit))
           .forEach((lane, units) -> lane.units = units.toIntArray());
     }
+    return routes;
+  }
+
+  private void updatePendingChanges() {
+    Routes routes = updateLaneUnits();
     List<Outbox> outboxes = table.listOutboxes();
     for (Lane lane : lanes.values()) {
       lane.forwardedUnits.clear();
-      lane.pendingChange = 0;
-      for (Outbox outbox : outboxes) {
-        for (int unit : lane.units) {
-          lane.pendingChange += outbox.getPendingChange(unit);
-        }
-      }
+      lane.pendingChange = sumPendingChanges(outboxes, lane.units);
     }
     for (int unit : inboxes.listUnits()) {
       Inbox inbox = inboxes.getInbox(unit);
-      if ((inbox.hasChanges() || inbox.getPendingChange() > 0)
-          && (!grid.isHeld(unit) || table.isOwnedByOtherHolder(unit))) {
+      if ((inbox.hasChanges() || inbox.getPendingChange() > 0) && isForwarded(unit)) {
         Lane lane = getLane(routes.getTarget(unit), unit);
         lane.forwardedUnits.add(unit);
         lane.pendingChange += inbox.getPendingChange();
@@ -345,29 +409,36 @@ final class Exchange {
             lane.units,
             forwards,
             links.getEpoch().getGeneration(),
-            board.getResidual());
-    return new Plan(lane, flush, Frame.getDefaultInstance());
+            board.getResidual(),
+            false);
+    lane.flushNanos = loop.nanoTime();
+    lane.flushResidual = board.getResidual();
+    return new Plan(
+        lane, flush, Frame.getDefaultInstance(), lane.pendingChange - lane.withheldChange);
   }
 
-  private void startFlushes(List<Plan> plans) {
-    long epochId = links.getEpoch().getId();
-    for (Plan plan : plans) {
-      plan.lane().isEncoding = true;
-      plan.lane().flushNanos = loop.nanoTime();
+  private boolean startFlushes(List<Plan> plans) {
+    if (plans.isEmpty()) {
+      return false;
     }
+    long epochId = links.getEpoch().getId();
+    plans.forEach(plan -> plan.lane().isEncoding = true);
     encodingCount++;
+    double change = plans.stream().mapToDouble(Plan::change).sum();
+    encodingChange += change;
     executor.submitTask(
         TaskExecutor.Priority.NORMAL,
         "flush",
         () -> plans.stream().map(plan -> plan.flush().encodeFrame()).toList(),
         results -> {
-          encodingCount--;
+          encodingChange = --encodingCount == 0 ? 0 : encodingChange - change;
           board.markChanged();
           for (int index = 0; index < plans.size(); index++) {
             sendFrame(plans.get(index), results.get(index), epochId);
           }
           onEvent.run();
         });
+    return true;
   }
 
   private void sendFrame(Plan plan, Flush.Result result, long epochId) {
@@ -384,6 +455,14 @@ final class Exchange {
       links.send(lane.peer, Message.newBuilder().setHasLists(true), result.lists(), null);
     }
     boolean isCounted = plan.frame().getCoveragesCount() > 0;
+    boolean hasAllChanges = !isCounted && !plan.flush().isUrgent();
+    if (hasAllChanges && job.getMode() == ExchangeMode.CHANGES) {
+      lane.withheldChange = sumPendingChanges(table.listOutboxes(), lane.units);
+      for (Flush.Forward forward : plan.flush().forwards()) {
+        lane.withheldChange +=
+            forward.combiner() == null ? 0 : forward.combiner().getPendingChange();
+      }
+    }
     if (epochId != links.getEpoch().getId() || (result.sections() == null && !isCounted)) {
       return;
     }
@@ -393,16 +472,18 @@ final class Exchange {
       certificateBytes += remoteBytes;
     } else {
       exchangeBytes += remoteBytes;
-      lane.frameBytes = payload.remaining();
+      lane.frameBytes = plan.flush().isUrgent() ? lane.frameBytes : payload.remaining();
     }
     Message.Builder message = Message.newBuilder().setFrame(plan.frame());
-    links.addToBalance(1);
+    links.addToBalance(1, isCounted ? 0 : result.change());
     if (isCounted) {
       // An epoch has one counted exchange, which bounds these frames.
       links.send(lane.peer, message, payload, null);
       return;
     }
-    changeFrameCount += grid.getGroupCount() == 1 || !grid.isInLocalGroup(lane.peer) ? 1 : 0;
+    if (hasAllChanges && (grid.getGroupCount() == 1 || !grid.isInLocalGroup(lane.peer))) {
+      changeFrameCount++;
+    }
     lane.framesInFlight++;
     links.send(
         lane.peer,
@@ -412,6 +493,11 @@ final class Exchange {
           lane.framesInFlight--;
           onEvent.run();
         });
+  }
+
+  /** Returns the change that running tasks have taken from the inboxes and outboxes. */
+  double getEncodingChange() {
+    return encodingChange;
   }
 
   boolean isEncoding() {

@@ -23,12 +23,13 @@ record Flush(
     int[] units,
     List<Forward> forwards,
     long generation,
-    double residual) {
+    double residual,
+    boolean isUrgent) {
   /** Parcels of other workers for one unit. */
   record Forward(List<Parcel> parcels, @Nullable Combiner combiner) {}
 
   /** Each buffer is null if it would be empty. */
-  record Result(@Nullable ByteBuffer lists, @Nullable ByteBuffer sections) {}
+  record Result(@Nullable ByteBuffer lists, @Nullable ByteBuffer sections, double change) {}
 
   Result encodeFrame() {
     List<TargetList> lists = new ArrayList<>();
@@ -46,16 +47,21 @@ record Flush(
       for (Parcel parcel :
           combiner == null
               ? forward.parcels()
-              : combiner.combineParcels(forward.parcels(), generation, residual)) {
+              : combiner.combineParcels(forward.parcels(), generation, residual, isUrgent)) {
         sections.add(parcel.section());
         if (needsList(parcel.section())) {
           lists.add(requireNonNull(parcel.list()));
         }
       }
     }
+    double change = 0;
+    for (Section section : sections) {
+      change += section.getChange();
+    }
     return new Result(
         lists.isEmpty() ? null : TargetList.encodeFrame(lists),
-        sections.isEmpty() ? null : Section.encodeFrame(sections));
+        sections.isEmpty() ? null : Section.encodeFrame(sections),
+        change);
   }
 
   private boolean needsList(Section section) {

@@ -86,6 +86,9 @@ final class HeldUnit {
   double residual = Double.POSITIVE_INFINITY;
   long lastTaskNanos;
 
+  /** The aggregates of all units with which the last dense task on this worker has run. */
+  double[] usedAggregates = new double[0];
+
   /** The work of the tasks on this worker, in dense tasks, and that at which a backup is due. */
   double work;
 
@@ -100,6 +103,17 @@ final class HeldUnit {
 
   boolean isOwned() {
     return owner == Owner.LOCAL;
+  }
+
+  /** Returns whether a task of {@code expectedPhase} can start now. */
+  boolean isAvailable(Phase expectedPhase) {
+    return isOwned()
+        && phase == expectedPhase
+        && !isBusy
+        && !isRequested
+        && hasValues
+        && restorer == null
+        && sourceIndex != null;
   }
 
   Unit getUnit() {

@@ -17,8 +17,10 @@ final class Inbox {
 
   private final Map<Integer, TargetList> listsBySource = new TreeMap<>();
   private List<Parcel> changes = new ArrayList<>();
+  private List<Parcel> urgentChanges = new ArrayList<>();
   private List<Parcel> counted = new ArrayList<>();
   private double queuedChange;
+  private double urgentChange;
   private long queuedBytes;
   private int coveredCount;
   private long token;
@@ -43,9 +45,14 @@ final class Inbox {
   }
 
   void addChange(Parcel parcel) {
-    changes.add(parcel);
-    queuedChange += parcel.section().getChange();
-    queuedBytes += parcel.section().getByteCount();
+    if (parcel.section().isUrgent()) {
+      urgentChanges.add(parcel);
+      urgentChange += parcel.section().getChange();
+    } else {
+      changes.add(parcel);
+      queuedChange += parcel.section().getChange();
+      queuedBytes += parcel.section().getByteCount();
+    }
   }
 
   void addCoverage(int unitCount, long coverageToken) {
@@ -58,19 +65,36 @@ final class Inbox {
   }
 
   boolean hasChanges() {
-    return !changes.isEmpty();
+    return !changes.isEmpty() || hasUrgentChanges();
+  }
+
+  boolean hasUrgentChanges() {
+    return !urgentChanges.isEmpty();
+  }
+
+  double getUrgentChange() {
+    return urgentChange;
   }
 
   double getPendingChange() {
-    return queuedChange + (combiner == null ? 0 : combiner.getPendingChange());
+    return queuedChange + urgentChange + (combiner == null ? 0 : combiner.getPendingChange());
   }
 
   long getQueuedBytes() {
     return queuedBytes;
   }
 
+  List<Parcel> takeUrgentChanges() {
+    List<Parcel> taken = urgentChanges;
+    urgentChanges = new ArrayList<>();
+    urgentChange = 0;
+    return taken;
+  }
+
+  /** Returns the urgent changes too. */
   List<Parcel> takeChanges() {
     List<Parcel> taken = changes;
+    taken.addAll(takeUrgentChanges());
     changes = new ArrayList<>();
     queuedChange = 0;
     queuedBytes = 0;

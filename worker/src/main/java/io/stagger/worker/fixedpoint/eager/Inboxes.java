@@ -64,10 +64,14 @@ final class Inboxes {
     TargetList.decodeFrame(payload).forEach(list -> getInbox(list.getUnit()).addList(list));
   }
 
-  void addFrame(Frame frame, ByteBuffer payload) {
+  /** Returns the change of the sections, or 0 if they belong to the counted exchange. */
+  double addFrame(Frame frame, ByteBuffer payload) {
+    boolean isCounted = frame.getCoveragesCount() > 0;
+    double change = 0;
     if (payload.hasRemaining()) {
       for (Section section : Section.decodeFrame(payload)) {
-        getInbox(section.getUnit()).addSection(section, frame.getCoveragesCount() > 0);
+        getInbox(section.getUnit()).addSection(section, isCounted);
+        change += isCounted ? 0 : section.getChange();
       }
     }
     for (Coverage coverage : frame.getCoveragesList()) {
@@ -77,6 +81,7 @@ final class Inboxes {
         countedUnits.set(unit);
       }
     }
+    return change;
   }
 
   double sumPendingChanges() {

@@ -17,6 +17,7 @@ final class Links {
   private final EventLoop loop;
   private final Channel<Message> channel;
   private final StatusBoard board;
+  private final boolean countsMessages;
   private final long[] sentEpochIds;
   private final long[] lastSendNanos;
 
@@ -26,9 +27,16 @@ final class Links {
   private Epoch epoch = Epoch.getDefaultInstance();
   private @Nullable Routes routes;
   private int[] neighbors = new int[0];
-  private long messageBalance;
+  private double balance;
 
-  Links(Grid grid, EventLoop loop, Channel<Message> channel, StatusBoard board) {
+  /** With {@code countsMessages}, each message in flight is a residual of 1. */
+  Links(
+      Grid grid,
+      EventLoop loop,
+      Channel<Message> channel,
+      StatusBoard board,
+      boolean countsMessages) {
+    this.countsMessages = countsMessages;
     this.grid = grid;
     this.loop = loop;
     this.channel = channel;
@@ -45,21 +53,21 @@ final class Links {
 
   void startEpoch(Epoch next) {
     epoch = next;
-    messageBalance = 0;
+    balance = 0;
   }
 
   void resetSlot(int slot) {
     sentEpochIds[slot] = -1;
   }
 
-  /** Counts a message with changes: 1 if it is sent, and -1 if it is received. */
-  void addToBalance(int count) {
-    messageBalance += count;
+  /** Counts a message with {@code change}: {@code sign} is 1 if it is sent, and -1 if received. */
+  void addToBalance(int sign, double change) {
+    balance += sign * (countsMessages ? 1 : Double.isFinite(change) ? change : 0);
     board.markChanged();
   }
 
-  long getMessageBalance() {
-    return messageBalance;
+  double getBalance() {
+    return balance;
   }
 
   void send(int peer, Message.Builder message) {

@@ -11,11 +11,8 @@ final class SpeedMeter {
   static final int OPEN_CLASS = 0;
   static final int PUBLISH_CLASS = 1;
   static final int RESIDUAL_CLASS = 2;
-
-  /** The class of a dense task. Each further class has half the work. */
-  private static final int FIRST_TASK_CLASS = 3;
-
-  private static final int CLASS_COUNT = FIRST_TASK_CLASS + 7;
+  static final int DENSE_CLASS = 3;
+  private static final int CLASS_COUNT = 4;
 
   /** A worker becomes slow above the first slowdown, and stays so down to the second. */
   private static final double SLOW_THRESHOLD = 1.6;
@@ -46,17 +43,9 @@ final class SpeedMeter {
     this.threadCount = threadCount;
   }
 
-  /** Returns the class of a task that has done {@code work} of {@code denseWork}. */
-  static int classifyTask(long work, long denseWork) {
-    return FIRST_TASK_CLASS + Math.max(0, Math.getExponent((double) denseWork / (double) work));
-  }
-
-  /** A task beyond the last class is mostly overhead, and counts only for the mean duration. */
   void recordTask(int taskClass, long work, long nanos) {
-    taskNanos += (1 - RATE_DECAY_PER_TASK) * ((double) nanos - taskNanos);
-    if (taskClass >= CLASS_COUNT) {
-      return;
-    }
+    taskNanos += (taskNanos == 0 ? 1 : 1 - RATE_DECAY_PER_TASK) * ((double) nanos - taskNanos);
+
     classNanos[taskClass] = RATE_DECAY_PER_TASK * classNanos[taskClass] + (double) nanos;
     classWork[taskClass] = RATE_DECAY_PER_TASK * classWork[taskClass] + (double) work;
     double medianRate = computeMedianRate(taskClass);

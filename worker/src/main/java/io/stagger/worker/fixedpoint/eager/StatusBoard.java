@@ -67,11 +67,8 @@ final class StatusBoard {
 
   private final Grid grid;
 
-  /** Whether a message in flight counts as residual, because only a residual of 0 ends the job. */
-  private final boolean countsMessages;
-
-  /** Constant aggregates do not disturb the regions that have converged. */
-  private final boolean hasConstantTotals;
+  /** Whether only a residual of 0 ends the job, so that the balances must match exactly. */
+  private final boolean needsExactBalance;
 
   private final WorkerStatus[] workers;
   private final GroupStatus[] groups;
@@ -101,13 +98,14 @@ final class StatusBoard {
   private long reducedVersion;
   private long groupTaskCount;
   private double finiteResidual;
+  private boolean hasConstantTotals;
   private @Nullable UnitTotals globalTotals;
   private @Nullable Routes routes;
 
   StatusBoard(Grid grid, UnitJob job) {
     this.grid = grid;
-    countsMessages = job.getMode() == ExchangeMode.MINIMA;
-    hasConstantTotals = job.getJob().acceptsConstantAggregates();
+    needsExactBalance = job.getMode() == ExchangeMode.MINIMA;
+
     workers = new WorkerStatus[grid.getSlotCount()];
     Arrays.fill(workers, WorkerStatus.getDefaultInstance());
     groups = new GroupStatus[grid.getGroupCount()];
@@ -124,9 +122,9 @@ final class StatusBoard {
 
   void startEpoch(Epoch epoch) {
     epochId = epoch.getId();
-    if (hasConstantTotals) {
-      globalTotals =
-          epoch.hasConstantTotals() ? TotalsCodec.decodeTotals(epoch.getConstantTotals()) : null;
+    hasConstantTotals = false;
+    if (epoch.hasConstantTotals()) {
+      setConstantTotals(TotalsCodec.decodeTotals(epoch.getConstantTotals()));
     }
     absentSlots.clear();
     absentSlots.or(Grid.toBitSet(epoch.getExcludedSlotsList()));
@@ -136,7 +134,7 @@ final class StatusBoard {
       workers[slot] =
           workers[slot].toBuilder()
               .setResidual(absentSlots.get(slot) ? 0 : Double.POSITIVE_INFINITY)
-              .clearMessageBalance()
+              .clearBalance()
               .clearIsCongested()
               .build();
     }
@@ -291,7 +289,7 @@ final class StatusBoard {
       WorkerStatus worker = getWorkerStatus(slot);
       status
           .setResidual(status.getResidual() + worker.getResidual())
-          .setMessageBalance(status.getMessageBalance() + worker.getMessageBalance());
+          .setBalance(status.getBalance() + worker.getBalance());
       if (absentSlots.get(slot)) {
         status.addAbsentSlots(slot);
       } else if (slowSlots.get(slot)) {
@@ -322,15 +320,16 @@ final class StatusBoard {
     List<@Nullable UnitTotals> otherGroups = new ArrayList<>();
     groups[grid.getLocalGroup()] = createGroupStatus();
     double residual = 0;
-    long messageBalance = 0;
+    double balance = 0;
     for (int group = 0; group < groups.length; group++) {
       residual += groups[group].getResidual();
-      messageBalance += groups[group].getMessageBalance();
+      balance += groups[group].getBalance();
       if (group != grid.getLocalGroup() && grid.listUnits(group).length > 0) {
         otherGroups.add(groupTotals[group]);
       }
     }
-    residual += countsMessages ? (double) Math.abs(messageBalance) : 0;
+    // The balances have different ages, so their sum can be negative.
+    residual += needsExactBalance ? Math.abs(balance) : Math.max(0, balance);
     finiteResidual = Double.isFinite(residual) ? residual : finiteResidual;
     return new Snapshot(inputVersion, epochId, units, otherGroups, residual * residualFactor);
   }
@@ -355,14 +354,19 @@ final class StatusBoard {
   }
 
   void setGlobalTotals(UnitTotals totals) {
-    if (globalTotals == null || !hasConstantTotals) {
+    if (!hasConstantTotals) {
       globalTotals = totals;
     }
   }
 
-  /** Returns the aggregates that every task must use, if they are constant and known. */
-  @Nullable UnitTotals findConstantTotals() {
-    return hasConstantTotals ? globalTotals : null;
+  /** Constant aggregates do not disturb the regions that have converged. */
+  void setConstantTotals(UnitTotals totals) {
+    globalTotals = totals;
+    hasConstantTotals = true;
+  }
+
+  boolean hasConstantTotals() {
+    return hasConstantTotals;
   }
 
   /** Returns the latest aggregates of all units, if this worker has had any. */

@@ -157,10 +157,6 @@ final class UnitLoader {
     return hasHomeIndex;
   }
 
-  static boolean isLoaded(HeldUnit unit) {
-    return unit.hasValues && unit.restorer == null && unit.sourceIndex != null;
-  }
-
   /** Starts one task, and returns whether there was one. */
   boolean startTask() {
     // A worker that has joined prepares its home units while their standbys run them.

@@ -19,12 +19,14 @@ import io.stagger.worker.fixedpoint.unit.UnitTotals;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.StageContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -32,18 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes each owned unit through the {@linkplain HeldUnit.Phase phases} of the current epoch. */
 final class UnitRunner {
-  /** Less than this share of a part's mean residual is not worth a task or a frame. */
-  static final double MIN_RESIDUAL_SHARE = 1.0 / 64;
-
-  /** A unit's estimate omits changes of the aggregates, so each has this share of the mean. */
-  private static final double BASE_RESIDUAL_SHARE = 0.1;
-
   /** The events that concern other parts of the worker. */
   interface Listener {
     void onEvent();
-
-    /** An eager task has done {@code workShare} of a dense task's work. */
-    void onEagerTask(double workShare, StatusBoard.Reduction reduction);
 
     /** The additive state cannot continue. With {@code needsExactEpochs}, it never can again. */
     void onInvalidState(boolean needsExactEpochs);
@@ -139,20 +132,12 @@ final class UnitRunner {
     return reports.isEmpty();
   }
 
-  private static boolean isAvailable(HeldUnit unit, HeldUnit.Phase phase) {
-    return unit.isOwned()
-        && unit.phase == phase
-        && !unit.isBusy
-        && !unit.isRequested
-        && UnitLoader.isLoaded(unit);
-  }
-
   /** Makes the transitions that need no task, and sends what is complete. */
   void advanceUnits() {
     Epoch epoch = links.getEpoch();
     for (HeldUnit unit : table.listUnits()) {
       if (epoch.getContent() == Epoch.Content.CHANGES
-          && isAvailable(unit, HeldUnit.Phase.UNPUBLISHED)) {
+          && unit.isAvailable(HeldUnit.Phase.UNPUBLISHED)) {
         if (unit.totals == null || unit.generation != epoch.getGeneration()) {
           listener.onInvalidState(false);
           return;
@@ -171,7 +156,7 @@ final class UnitRunner {
 
   private boolean hasAllInputs(HeldUnit unit) {
     return publishedTotals != null
-        && isAvailable(unit, HeldUnit.Phase.PUBLISHED)
+        && unit.isAvailable(HeldUnit.Phase.PUBLISHED)
         && inboxes.getInbox(unit.index).getCoveredCount() >= grid.getUnitCount();
   }
 
@@ -217,7 +202,7 @@ final class UnitRunner {
     Epoch epoch = links.getEpoch();
     for (HeldUnit unit : table.listUnits()) {
       if (epoch.getContent() != Epoch.Content.CHANGES
-          && isAvailable(unit, HeldUnit.Phase.UNPUBLISHED)) {
+          && unit.isAvailable(HeldUnit.Phase.UNPUBLISHED)) {
         publishUnit(unit, epoch);
         return true;
       }
@@ -230,8 +215,8 @@ final class UnitRunner {
     }
     if (epoch.getSchedule() != Epoch.Schedule.EAGER && !awaitsCertificate) {
       for (HeldUnit unit : table.listUnits()) {
-        if (isAvailable(unit, HeldUnit.Phase.READY)) {
-          runTask(unit, null);
+        if (unit.isAvailable(HeldUnit.Phase.READY)) {
+          runTask(unit, null, _ -> {});
           return true;
         }
       }
@@ -258,6 +243,7 @@ final class UnitRunner {
         "publish",
         isTotals,
         () -> {
+          opened.clearSections();
           UnitTotals totals = publisher.get();
           double[] values = epoch.getSnapshot() == Epoch.Snapshot.NONE ? null : opened.copyValues();
           Backups.Content backup =
@@ -302,59 +288,30 @@ final class UnitRunner {
         });
   }
 
-  /**
-   * Starts a task on the unit with the greatest residual times age for its cost, and returns
-   * whether any unit is worth one.
-   */
-  boolean startEagerTask(Supplier<StatusBoard.Snapshot> snapshots) {
-    if (awaitsCertificate || board.findGlobalTotals() == null) {
-      return false;
-    }
-    boolean isLinear = job.getMode() == ExchangeMode.CHANGES;
-    boolean isCongested = board.getWorkerStatus(grid.getLocalSlot()).getIsCongested();
-    double meanResidual = isLinear ? board.getResidual() / grid.getUnitCount() : 0;
-    List<Outbox> outboxes = table.listOutboxes();
-    long nowNanos = loop.nanoTime();
-    HeldUnit next = null;
-    double maxPriority = -1;
-    boolean isWorthwhile = false;
-    for (HeldUnit unit : table.listUnits()) {
-      if (!isAvailable(unit, HeldUnit.Phase.READY)) {
-        continue;
-      }
-      Inbox inbox = inboxes.getInbox(unit.index);
-      double residual = unit.residual + inbox.getPendingChange();
-      for (Outbox outbox : outboxes) {
-        residual += outbox.getPendingChange(unit.index);
-      }
-      isWorthwhile |=
-          residual > MIN_RESIDUAL_SHARE * meanResidual || (isCongested && inbox.hasChanges());
-      double priority =
-          isCongested && inbox.hasChanges()
-              ? Double.MAX_VALUE * (1 - 1.0 / (double) (inbox.getQueuedBytes() + 1))
-              : (residual + BASE_RESIDUAL_SHARE * meanResidual)
-                  * (double) (nowNanos - unit.lastTaskNanos + 1)
-                  / (double) unit.cost;
-      if (priority > maxPriority) {
-        maxPriority = priority;
-        next = unit;
-      }
-    }
-    if (next != null && isWorthwhile) {
-      runTask(next, snapshots.get());
-    }
-    return isWorthwhile;
+  /** Runs a dense task, in which {@code snapshot} is reduced. */
+  void runEagerTask(
+      HeldUnit unit, StatusBoard.Snapshot snapshot, Consumer<StatusBoard.Reduction> onReduction) {
+    runTask(unit, snapshot, onReduction);
   }
 
   /** Without a {@code snapshot}, the task has the aggregates of the counted exchange. */
-  private void runTask(HeldUnit unit, StatusBoard.@Nullable Snapshot snapshot) {
+  private void runTask(
+      HeldUnit unit,
+      StatusBoard.@Nullable Snapshot snapshot,
+      Consumer<StatusBoard.Reduction> onReduction) {
     Unit opened = unit.getUnit();
     boolean isExact = links.getEpoch().getSchedule() == Epoch.Schedule.EXACT;
     UnitTotals knownTotals = requireNonNull(isExact ? publishedTotals : board.findGlobalTotals());
-    boolean isConstant = board.findConstantTotals() != null;
-    double residual = board.getResidual();
+    boolean isConstant = board.hasConstantTotals();
+    boolean needsDenseTask =
+        !Arrays.equals(unit.usedAggregates, knownTotals.aggregates())
+            || board.getWorkerStatus(grid.getLocalSlot()).getIsCongested();
+    // With any other residual, the unit decides whether a sparse task is enough.
+    double residual = needsDenseTask ? 0 : board.getResidual();
+    unit.usedAggregates = knownTotals.aggregates();
     Inbox inbox = inboxes.getInbox(unit.index);
     unit.residual += inbox.getPendingChange();
+    table.listOutboxes().forEach(local -> unit.residual += local.getPendingChange(unit.index));
     List<Parcel> parcels = inbox.takeChanges();
     Outbox outbox = table.getOutbox(requireNonNull(unit.sourceIndex));
     List<Outbox> outboxes = table.listOutboxes();
@@ -381,7 +338,7 @@ final class UnitRunner {
               needsBackup ? Backups.encodeValues(job, opened.copyValues()) : null;
           return new TaskResult(totals, work, opened.getPendingChange(), null, backup, reduction);
         },
-        (result, nanos) -> recordTask(unit, result, nanos, isExact));
+        (result, nanos) -> recordTask(unit, result, nanos, isExact, onReduction));
   }
 
   /** A job with a fixed round count starts again from a checkpoint, and takes nothing over. */
@@ -391,10 +348,17 @@ final class UnitRunner {
         && job.getJob().getFixedRoundCount() == 0;
   }
 
-  private void recordTask(HeldUnit unit, TaskResult result, long nanos, boolean isExact) {
+  private void recordTask(
+      HeldUnit unit,
+      TaskResult result,
+      long nanos,
+      boolean isExact,
+      Consumer<StatusBoard.Reduction> onReduction) {
     long denseWork = unit.getUnit().getDenseWork();
     double workShare = Math.min(1, (double) result.work() / (double) denseWork);
-    meter.recordTask(SpeedMeter.classifyTask(result.work(), denseWork), result.work(), nanos);
+    if (workShare > 0.5) {
+      meter.recordTask(SpeedMeter.DENSE_CLASS, result.work(), nanos);
+    }
     unit.work += workShare;
     unit.taskCount++;
     unit.totals = result.totals();
@@ -412,7 +376,7 @@ final class UnitRunner {
     if (!isExact && unit.getUnit().hasRejectedUpdate()) {
       listener.onInvalidState(true);
     } else if (result.reduction() != null) {
-      listener.onEagerTask(workShare, result.reduction());
+      onReduction.accept(result.reduction());
     }
   }
 
@@ -468,13 +432,14 @@ final class UnitRunner {
 
   /** Returns this worker's part of the global residual, which is infinite while it is unknown. */
   double estimateResidual() {
-    double residual = sumUnsentChanges() + inboxes.sumPendingChanges();
+    double residual =
+        sumUnsentChanges() + inboxes.sumPendingChanges() + exchange.getEncodingChange();
     boolean isBusy = exchange.isEncoding();
     for (HeldUnit unit : table.listUnits()) {
       residual += unit.owner == HeldUnit.Owner.OTHER ? 0 : unit.residual;
       isBusy |= unit.isOwned() && unit.isBusy;
     }
-    // A running task has taken its changes out of the queues.
+    // A running task has taken its changes out of the outboxes.
     return residual + (isBusy && job.getMode() == ExchangeMode.MINIMA ? 1 : 0);
   }
 }

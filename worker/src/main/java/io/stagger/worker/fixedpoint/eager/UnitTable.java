@@ -108,6 +108,11 @@ final class UnitTable {
     return Outlet.listOutlets(outboxes, outbox -> outbox::drainSections);
   }
 
+  List<Outlet> listUrgentOutlets() {
+    return Outlet.listOutlets(
+        outboxes, outbox -> (destinations, _) -> outbox.drainUrgentSections(destinations));
+  }
+
   /** Sends this worker's claims to its group, which also spreads {@code epoch}. */
   void startEpoch(Epoch epoch) {
     if (epoch.getGeneration() != generation) {

@@ -266,7 +266,12 @@ final class FixedPointFixture {
 
   private void delayResult(StageContext context, boolean isSweep, Object result, Runnable action) {
     int worker = context.getWorkerIndex();
-    long work = result instanceof UnitRunner.TaskResult task ? task.work() : 0;
+    long work =
+        switch (result) {
+          case UnitRunner.TaskResult task -> task.work();
+          case EagerTasks.SparseResult task -> task.work();
+          case null, default -> 0;
+        };
     context
         .getEventLoop()
         .schedule(
