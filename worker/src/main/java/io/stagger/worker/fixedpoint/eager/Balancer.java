@@ -239,7 +239,9 @@ final class Balancer {
           return;
         }
         if (!isLeaving(grid.getLocalSlot())
-            && (isUrgent ? loader.hasBlock(unit) : !isSlow() && canAccept(unit, move.getCycle()))) {
+            && (isUrgent
+                ? loader.hasBlock(unit)
+                : !isSlow() && !loader.isPreparing() && canAccept(unit, move.getCycle()))) {
           requestUnit(unit);
         } else {
           sendMove(unit, Move.Kind.REFUSAL, 0);

@@ -225,7 +225,7 @@ final class Driver
     }
     handleEvent(() -> {
       for (int slot : lostSlots) {
-        recovery.recordLoss(slot);
+        recovery.recordLoss(slot, current.getEpoch());
         resetSlot(slot);
       }
       if (IntStream.of(lostSlots).anyMatch(slot -> !previous.isLeaving(slot))) {
@@ -299,6 +299,10 @@ final class Driver
   public void onTick() {
     handleEvent(() -> {
       balancer.onTick();
+      if (meter.isSlow() && balancer.isEmpty()) {
+        meter.resetSlowdown();
+        board.markChanged();
+      }
       if (root.isRoot()) {
         // The root looks at the estimate again, even if no status has changed.
         board.markChanged();

@@ -72,8 +72,8 @@ final class Recovery {
   }
 
   /** Must precede the reset of the slot's status. The loss of an absent worker changes nothing. */
-  void recordLoss(int slot) {
-    lossEpochs[slot] = grid.getPlacement().getEpoch();
+  void recordLoss(int slot, int placementEpoch) {
+    lossEpochs[slot] = placementEpoch;
     if (!board.isAbsent(slot)) {
       minPlacementEpoch = lossEpochs[slot];
     }

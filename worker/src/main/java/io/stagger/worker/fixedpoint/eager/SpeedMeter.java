@@ -22,7 +22,15 @@ final class SpeedMeter {
   /** Shorter measurements show the operating system's time slices, and not a worker's speed. */
   private static final double MIN_WINDOW_NANOS = 50e6;
 
-  private static final double RATE_DECAY_PER_TASK = 0.8;
+  private static final double MIN_DECAY_PER_TASK = 0.8;
+
+  /**
+   * One task counts with at most this delay, or else with the slowdown so far plus this growth. So
+   * a single pause does not make a worker slow.
+   */
+  private static final double MAX_DELAY_NANOS = MIN_WINDOW_NANOS / 2.5;
+
+  private static final double MAX_RATIO_GROWTH = 2.5;
 
   private final Grid grid;
   private final StatusBoard board;
@@ -43,24 +51,36 @@ final class SpeedMeter {
     this.threadCount = threadCount;
   }
 
-  void recordTask(int taskClass, long work, long nanos) {
-    taskNanos += (taskNanos == 0 ? 1 : 1 - RATE_DECAY_PER_TASK) * ((double) nanos - taskNanos);
-
-    classNanos[taskClass] = RATE_DECAY_PER_TASK * classNanos[taskClass] + (double) nanos;
-    classWork[taskClass] = RATE_DECAY_PER_TASK * classWork[taskClass] + (double) work;
-    double medianRate = computeMedianRate(taskClass);
-    if (medianRate == 0) {
+  void recordTask(int taskClass, long work, long taskDurationNanos) {
+    double expected = computeMedianRate(taskClass) * (double) work;
+    double nanos = (double) taskDurationNanos;
+    if (expected > 0) {
+      nanos =
+          Math.min(
+              nanos,
+              Math.max(expected + MAX_DELAY_NANOS, expected * (MAX_RATIO_GROWTH + slowdown)));
+    }
+    taskNanos += (taskNanos == 0 ? 1 : 1 - MIN_DECAY_PER_TASK) * (nanos - taskNanos);
+    classNanos[taskClass] = MIN_DECAY_PER_TASK * classNanos[taskClass] + nanos;
+    classWork[taskClass] = MIN_DECAY_PER_TASK * classWork[taskClass] + (double) work;
+    if (expected == 0) {
       return;
     }
-    double threadNanos = (double) nanos / threadCount;
-    double decay = Math.exp(-threadNanos / Math.max(MIN_WINDOW_NANOS, 2 * taskNanos));
-    actualNanos = decay * actualNanos + (double) nanos;
-    expectedNanos = decay * expectedNanos + medianRate * (double) work;
-    measuredNanos += threadNanos;
-    if (++sampleCount > 1 && measuredNanos >= MIN_WINDOW_NANOS && expectedNanos > 0) {
+    double decay = Math.max(MIN_DECAY_PER_TASK, Math.exp(-nanos / threadCount / MIN_WINDOW_NANOS));
+    actualNanos = decay * actualNanos + nanos;
+    expectedNanos = decay * expectedNanos + expected;
+    measuredNanos += nanos / threadCount;
+    if (++sampleCount > 1 && measuredNanos >= MIN_WINDOW_NANOS) {
       slowdown = actualNanos / expectedNanos;
       isSlow = slowdown > (isSlow ? RECOVERY_THRESHOLD : SLOW_THRESHOLD);
     }
+  }
+
+  /** Assumes the normal speed. A worker without units has no task that could correct a slowdown. */
+  void resetSlowdown() {
+    actualNanos = expectedNanos;
+    slowdown = 1;
+    isSlow = false;
   }
 
   /** Returns 0 unless half of the present peers have run such a task. */

@@ -183,6 +183,13 @@ final class UnitLoader {
     return !homeUnits.isEmpty();
   }
 
+  /** Returns whether this worker has joined, and would index only a part of its home units now. */
+  boolean isPreparing() {
+    return hasJoined()
+        && !hasStartedHomeIndex
+        && table.listUnits().stream().anyMatch(table::isHome);
+  }
+
   private boolean hasJoined() {
     return grid.getPlacement().getBindingEpoch(grid.getLocalSlot()) > 0 || table.isExcluded();
   }

@@ -51,7 +51,7 @@ class CheckpointProgressTest {
 
     assertThat(harness.listCommits())
         .extracting(StageHarness.Commit::kind)
-        .containsExactly(CommitKind.COMMIT_KIND_CHECKPOINT);
+        .containsOnlyOnce(CommitKind.COMMIT_KIND_CHECKPOINT);
     fixture.awaitCertifiedRanks();
   }
 

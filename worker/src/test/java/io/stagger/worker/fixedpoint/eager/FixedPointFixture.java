@@ -70,6 +70,10 @@ final class FixedPointFixture {
 
   MessageFilter filter = (_, _, _) -> true;
   long nanosPerWork;
+
+  /** The size of all target lists that workers have received. */
+  long listBytes;
+
   private final Map<Integer, Integer> slowdowns = new TreeMap<>();
   private final Map<Integer, Integer> owners = new TreeMap<>();
   private final int[] taskCounts;
@@ -307,6 +311,8 @@ final class FixedPointFixture {
       }
       Message message = Message.parseFrom(envelope.getBody());
       recordMessage(sender, message);
+
+      listBytes += message.getHasLists() ? payload.remaining() : 0;
       if (filter.test(sender, worker, message)) {
         for (Message rewritten : rewriter.apply(message)) {
           stage.onMessage(
