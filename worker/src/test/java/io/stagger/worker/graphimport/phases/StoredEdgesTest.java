@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the stored graphs of random inputs and settings with their rows. */
 class StoredEdgesTest {
@@ -77,6 +78,22 @@ class StoredEdgesTest {
         .containsEntry(
             "farRowCount",
             result.units().stream().mapToDouble(unit -> unit.getFarRowCount()).sum());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesEqualPagesWhenARetryReadsOtherBatches(boolean textIds) {
+    List<Row> rows =
+        IntStream.range(0, 70_000)
+            .mapToObj(edge -> new Row(edge / 7, (long) edge * edge * edge))
+            .toList();
+    PipelineFixture fixture = new PipelineFixture().addRows(SplitKind.EDGES, rows, 1);
+    fixture.textIds = textIds;
+    fixture.undirected = true;
+    fixture.checksDeterminism = true;
+    fixture.taskMemoryBytes = 1 << 22;
+
+    assertThat(fixture.importGraph().metadata().edgeCount()).isEqualTo(2L * rows.size() - 1);
   }
 
   @Test
