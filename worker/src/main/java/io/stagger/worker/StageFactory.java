@@ -7,11 +7,14 @@ import io.stagger.worker.export.ExportStage;
 import io.stagger.worker.fixedpoint.FixedPointStage;
 import io.stagger.worker.fixedpoint.eager.EagerStage;
 import io.stagger.worker.graphimport.GraphImportStage;
+import io.stagger.worker.graphimport.ImportStage;
+import io.stagger.worker.graphimport.JoinStage;
 import io.stagger.worker.graphimport.VertexJoinStage;
 import io.stagger.worker.listing.ListingStage;
 import io.stagger.worker.pointimport.PointImportStage;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
+import java.nio.file.Path;
 
 /** Chooses the stage class for an assignment. */
 public final class StageFactory {
@@ -23,7 +26,12 @@ public final class StageFactory {
         : new FixedPointStage(context);
   }
 
+  /** Temporary files go to the system's directory for them. */
   public static Stage createStage(StageContext context) {
+    return createStage(context, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  public static Stage createStage(StageContext context, Path spillDirectory) {
     StageAssignment assignment = context.getAssignment();
     if (assignment.getSpec().getListingOnly()) {
       return new ListingStage(context);
@@ -31,8 +39,15 @@ public final class StageFactory {
     boolean graph = assignment.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
     return switch (assignment.getKind()) {
       case STAGE_KIND_IMPORT ->
-          graph ? new GraphImportStage(context) : new PointImportStage(context);
-      case STAGE_KIND_JOIN -> new VertexJoinStage(context);
+          graph
+              ? (assignment.hasGrid()
+                  ? new ImportStage(context, spillDirectory)
+                  : new GraphImportStage(context))
+              : new PointImportStage(context);
+      case STAGE_KIND_JOIN ->
+          assignment.hasGrid()
+              ? new JoinStage(context, spillDirectory)
+              : new VertexJoinStage(context);
       case STAGE_KIND_ITERATE ->
           graph ? createFixedPointStage(context) : new ExactRoundStage(context);
       case STAGE_KIND_EXPORT -> ExportStage.createStage(context);

@@ -5,10 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.stagger.api.JobParameters;
 import io.stagger.api.fixedpoint.FixedPointAlgorithm;
 import io.stagger.api.fixedpoint.GraphSummary;
-import io.stagger.api.graph.GraphMetadata;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
+import io.stagger.worker.dataset.StoredGraphMetadata;
+import io.stagger.worker.dataset.Version1Converter;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.runtime.RuntimeStage;
 import io.stagger.worker.runtime.TaskExecutor;
@@ -71,7 +72,9 @@ public final class FixedPointStage extends RuntimeStage {
               manifest.getSummary().getMetricsOrDefault(name + ".min", 0)));
     }
     return new GraphSummary(
-        GraphMetadata.decode(assignment.getSource().getMetadata().asReadOnlyByteBuffer()),
+        Version1Converter.toGraphMetadata(
+            StoredGraphMetadata.decode(
+                assignment.getSource().getMetadata().asReadOnlyByteBuffer())),
         statistics);
   }
 }

@@ -1,28 +1,27 @@
 package io.stagger.worker.fixedpoint;
 
-import io.stagger.api.graph.GraphBlockCodec;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.storage.BlockContent;
 import java.lang.ref.SoftReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /** The edges of a partition without a reservation, decoded again whenever the heap runs short. */
 final class MappedEdges implements Supplier<GraphPartition> {
   private final BlockContent block;
-  private final UnaryOperator<GraphPartition> weightTransform;
+  private final Function<BlockContent, GraphPartition> decoder;
   private SoftReference<GraphPartition> decoded = new SoftReference<>(null);
 
-  MappedEdges(BlockContent block, UnaryOperator<GraphPartition> weightTransform) {
+  MappedEdges(BlockContent block, Function<BlockContent, GraphPartition> decoder) {
     this.block = block;
-    this.weightTransform = weightTransform;
+    this.decoder = decoder;
   }
 
   @Override
   public synchronized GraphPartition get() {
     GraphPartition partition = decoded.get();
     if (partition == null) {
-      partition = weightTransform.apply(block.decodeVerified(GraphBlockCodec::decodePartition));
+      partition = decoder.apply(block);
       decoded = new SoftReference<>(partition);
     }
     return partition;

@@ -4,10 +4,14 @@ import io.stagger.api.graph.GraphBlockCodec;
 import io.stagger.api.graph.GraphPartition;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart;
+import io.stagger.storage.BlockContent;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
+import io.stagger.worker.dataset.GraphBlock;
+import io.stagger.worker.dataset.StoredGraphMetadata;
+import io.stagger.worker.dataset.Version1Converter;
 import io.stagger.worker.fixedpoint.kernel.ActivePartition;
 import io.stagger.worker.fixedpoint.kernel.Kernel;
 import io.stagger.worker.input.InputListing;
@@ -15,6 +19,7 @@ import io.stagger.worker.runtime.PartitionLoader;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.StageBlocks;
 import io.stagger.worker.stage.WarmStartCache;
+import java.lang.foreign.Arena;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +71,7 @@ final class PartitionStore {
             executor,
             this::getEdgeBlock,
             GraphPartition.class,
-            block -> block.decodeVerified(GraphBlockCodec::decodePartition));
+            this::decodeEdges);
     assignment.getVertexValues().getEntriesList().stream()
         .collect(Collectors.groupingBy(ManifestEntry::getRole))
         .forEach((name, entries) ->
@@ -79,6 +84,17 @@ final class PartitionStore {
                     partition -> findEntry(entries, partition).orElseThrow().getBlock(),
                     double[].class,
                     block -> block.decodeVerified(GraphBlockCodec::decodeVertexValues))));
+  }
+
+  private GraphPartition decodeEdges(BlockContent content) {
+    StoredGraphMetadata graph =
+        StoredGraphMetadata.decode(assignment.getSource().getMetadata().asReadOnlyByteBuffer());
+    return content.decodeVerified(block ->
+        block.get(GraphBlock.INT32, 0) == 1
+            ? GraphBlockCodec.decodePartition(block)
+            : Version1Converter.toGraphPartition(
+                GraphBlock.openBlock(
+                    block, graph, graph.findUnit(block.get(GraphBlock.INT64, 8)), Arena.ofAuto())));
   }
 
   private BlockRef getEdgeBlock(int partition) {
@@ -141,7 +157,10 @@ final class PartitionStore {
                   // The leader learns from the cache that the file would outlive its deletion.
                   jobCache.put(getEdgeBlock(partition).getId(), block);
                   loadVertexValues(
-                      partition, () -> new MappedEdges(block, this::transformWeights), onLoaded);
+                      partition,
+                      () ->
+                          new MappedEdges(block, content -> transformWeights(decodeEdges(content))),
+                      onLoaded);
                 });
           }
         });

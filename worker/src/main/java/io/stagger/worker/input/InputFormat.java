@@ -1,7 +1,6 @@
 package io.stagger.worker.input;
 
 import io.stagger.api.StaggerException;
-import io.stagger.api.graph.GraphMetadata;
 import io.stagger.formats.Column;
 import io.stagger.formats.ColumnSelection;
 import io.stagger.formats.Delimiter;
@@ -20,6 +19,7 @@ import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
+import io.stagger.worker.dataset.StoredGraphMetadata;
 import io.stagger.worker.input.proto.ListedColumn;
 import io.stagger.worker.input.proto.ListedHead;
 import io.stagger.worker.input.proto.ListedInput;
@@ -73,7 +73,7 @@ record InputFormat(String name, @Nullable RowShape shape, ReadOptions options) {
     IdType idType = null;
     if (assignment.getKind() == StageKind.STAGE_KIND_JOIN) {
       idType =
-          GraphMetadata.decode(assignment.getSource().getMetadata().asReadOnlyByteBuffer())
+          StoredGraphMetadata.decode(assignment.getSource().getMetadata().asReadOnlyByteBuffer())
                   .textIds()
               ? IdType.STRING
               : IdType.INTEGER;

@@ -24,6 +24,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -328,6 +329,17 @@ public final class InputListing {
       }
     }
     return maxBytes;
+  }
+
+  /** Returns the set of hosts that see the file of {@code range}, or empty if any host does. */
+  Optional<ByteString> findHostSet(FileRange range) {
+    return HostLister.isLocalPath(rules.specs().get(range.getInputIndex()))
+        ? Optional.of(getFile(range).getHosts())
+        : Optional.empty();
+  }
+
+  List<String> listHostNames(BitSet hostSet) {
+    return rules.hosts().listNames(hostSet);
   }
 
   public boolean canRead(int worker, FileRange range) {

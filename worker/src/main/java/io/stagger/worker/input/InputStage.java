@@ -47,7 +47,8 @@ public abstract class InputStage extends RuntimeStage {
    */
   protected final void listInputs(
       Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {
-    input.start(estimator, onListed);
+    input.start(
+        estimator, onListed, context.getPlacement().getBindingEpoch(context.getWorkerIndex()) > 0);
     messenger.setReceiver(Envelope.Channel.INPUT, InputMessage.parser(), input::onMessage);
   }
 }

@@ -41,9 +41,10 @@ public final class StageInput {
   private record Callbacks(
       Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {}
 
-  private record Committed(Listing listing, InputListing plan) {}
+  /** {@code encoded} is what the other workers get. */
+  private record Committed(Listing listing, InputListing plan, ByteBuffer encoded) {}
 
-  private record Validated(Committed planned, Manifest checkpoint, ByteBuffer encoded) {}
+  private record Validated(Committed planned, Manifest checkpoint) {}
 
   private final EventLoop loop;
   private final Channel<InputMessage> channel;
@@ -85,9 +86,13 @@ public final class StageInput {
     tree = new WorkerTree(groups);
   }
 
-  void start(Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {
+  /** A worker that {@code isJoiner} waits for {@link #applyListing}. */
+  void start(
+      Function<InputListing, ResourceEstimate> estimator,
+      Consumer<InputListing> onListed,
+      boolean isJoiner) {
     callbacks = new Callbacks(estimator, onListed);
-    if (isLister(worker)) {
+    if (isLister(worker) && !isJoiner) {
       lister.listInputs(listing -> {
         ownListing = listing;
         addPartialListing(listing);
@@ -108,11 +113,7 @@ public final class StageInput {
       }
     } else if (message.hasCommittedListing()) {
       sendToChildren(message, payload);
-      executor.submitTask(
-          Priority.NORMAL,
-          "plan splits",
-          () -> planSplits(decodeListing(payload)),
-          this::onCommitted);
+      applyListing(payload);
     } else if (queue == null) {
       earlyMessages.add(created -> SplitStealing.deliverMessage(created, sender, message));
     } else {
@@ -131,6 +132,22 @@ public final class StageInput {
     queue.requestTask(split ->
         split.ifPresentOrElse(
             range -> resolveRange(range, onSplit), () -> loop.execute(onExhausted)));
+  }
+
+  /** Returns the committed listing, for a worker that the tree does not reach. */
+  public ByteBuffer getEncodedListing() {
+    return Objects.requireNonNull(committed).encoded().duplicate();
+  }
+
+  public void applyListing(ByteBuffer encoded) {
+    executor.submitTask(
+        Priority.NORMAL,
+        "plan splits",
+        () -> {
+          Listing listing = decodeListing(encoded);
+          return new Committed(listing, planSplits(listing), encoded);
+        },
+        this::onCommitted);
   }
 
   /** Prepares a range of {@link InputListing#listRuns} for reading. */
@@ -195,19 +212,20 @@ public final class StageInput {
   }
 
   private Validated validateListing(Listing merged) throws IOException, NoSuchAlgorithmException {
-    Committed planned = planSplits(merged);
+    InputListing plan = planSplits(merged);
     Manifest checkpoint =
         rules
             .validateListing(merged)
             .mergeSummary(
                 JobSummary.newBuilder()
-                    .putAllSchemas(planned.plan().describeSchemas())
-                    .putAllInputVersions(planned.plan().describeVersions())
+                    .putAllSchemas(plan.describeSchemas())
+                    .putAllInputVersions(plan.describeVersions())
                     .build())
-            .setEstimate(planned.plan().getEstimate())
+            .setEstimate(plan.getEstimate())
             .build();
     return new Validated(
-        planned, checkpoint, encodeWithoutManifests(planned.plan().getAnnotatedListing()));
+        new Committed(merged, plan, encodeWithoutManifests(plan.getAnnotatedListing())),
+        checkpoint);
   }
 
   private void commitListing(Validated validated) {
@@ -217,7 +235,8 @@ public final class StageInput {
         isCommitted -> {
           if (isCommitted) {
             sendToChildren(
-                InputMessage.newBuilder().setCommittedListing(true).build(), validated.encoded());
+                InputMessage.newBuilder().setCommittedListing(true).build(),
+                validated.planned().encoded());
             onCommitted(validated.planned());
           } else {
             control.restartStage("the commit of the input listing was rejected");
@@ -237,14 +256,15 @@ public final class StageInput {
     return DeflatedMessages.encodeMessage(listing.build());
   }
 
-  private Committed planSplits(Listing listing) {
-    return new Committed(
-        listing, new InputListing(listing, rules, Objects.requireNonNull(callbacks).estimator()));
+  private InputListing planSplits(Listing listing) {
+    return new InputListing(listing, rules, Objects.requireNonNull(callbacks).estimator());
   }
 
   private void onCommitted(Committed result) {
-    committed = result;
-    Objects.requireNonNull(callbacks).onListed().accept(result.plan());
+    if (committed == null) {
+      committed = result;
+      Objects.requireNonNull(callbacks).onListed().accept(result.plan());
+    }
   }
 
   private WorkQueue<FileRange> createQueue(Committed result) {

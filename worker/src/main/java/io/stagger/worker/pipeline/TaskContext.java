@@ -9,6 +9,9 @@ import java.util.List;
  * {@link java.util.concurrent.CancellationException} once the run is no longer needed.
  */
 public interface TaskContext {
+  /** For a long computation that calls no other method. */
+  default void checkCancelled() {}
+
   /**
    * Fills {@code batch} with the next rows of the split whose index is that of the task, and
    * returns false after the last. Only for a pipeline's first phase.

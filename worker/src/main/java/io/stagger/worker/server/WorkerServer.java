@@ -178,7 +178,7 @@ public final class WorkerServer implements AutoCloseable {
             new ObservedHistory(disk, threads.diskPool()),
             context -> {
               hooks.onAssignment().run();
-              return StageFactory.createStage(context);
+              return StageFactory.createStage(context, config.dataDirectory());
             },
             cause -> {
               if (cause instanceof WorkerRemovedException) {

@@ -1,0 +1,91 @@
+package io.stagger.worker.input;
+
+import com.google.protobuf.ByteString;
+import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.worker.input.proto.FileRange;
+import io.stagger.worker.stage.Placement;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The splits of a listing in input order, and the slots that can read each. The splits depend only
+ * on the first workers of the attempt, so they are equal on all workers, and after any binding.
+ */
+public final class SplitTable {
+  private static final int SPLITS_PER_THREAD = 8;
+  private static final long MAX_SPLIT_BYTES = 128 << 20;
+
+  /** Adjacent {@code ranges} of one input, which the first worker of {@code slot} can read. */
+  public record Split(List<FileRange> ranges, int slot) {
+    public int getInputIndex() {
+      return ranges.getFirst().getInputIndex();
+    }
+
+    public long getByteCount() {
+      return ranges.stream().mapToLong(range -> range.getEnd() - range.getStart()).sum();
+    }
+  }
+
+  private final InputListing listing;
+  private final List<Split> splits = new ArrayList<>();
+
+  /** By the host sets of a split's files, which are none if every host can read them. */
+  private final Map<Set<ByteString>, BitSet> readersByHostSets = new HashMap<>();
+
+  public SplitTable(InputListing listing, List<WorkerInfo> firstWorkers) {
+    this.listing = listing;
+    for (int slot = 0; slot < firstWorkers.size(); slot++) {
+      long splitCount =
+          Math.max(
+              (long) SPLITS_PER_THREAD * Math.max(1, firstWorkers.get(slot).getThreadCount()),
+              Math.ceilDiv(listing.getAssignedBytes(slot), MAX_SPLIT_BYTES));
+      for (List<FileRange> run : listing.listRuns(slot, splitCount)) {
+        splits.add(new Split(run, slot));
+      }
+    }
+    splits.sort(Comparator.comparing(split -> split.ranges.getFirst(), InputListing.RANGE_ORDER));
+  }
+
+  public List<Split> getSplits() {
+    return splits;
+  }
+
+  /** Returns the slots that can read {@code split}, a set that {@link #updateReaders} changes. */
+  public BitSet findReaders(Split split, Placement placement) {
+    return readersByHostSets.computeIfAbsent(
+        split.ranges.stream()
+            .map(listing::findHostSet)
+            .flatMap(Optional::stream)
+            .collect(Collectors.toSet()),
+        hostSets -> computeReaders(hostSets, placement));
+  }
+
+  public void updateReaders(Placement placement) {
+    readersByHostSets.forEach((hostSets, readers) -> {
+      readers.clear();
+      readers.or(computeReaders(hostSets, placement));
+    });
+  }
+
+  /** A new host reads no path, because nothing shows that it has the same files there. */
+  private BitSet computeReaders(Set<ByteString> hostSets, Placement placement) {
+    BitSet readers = new BitSet();
+    readers.set(0, placement.getSlotCount());
+    for (ByteString hostSet : hostSets) {
+      Set<String> hosts = Set.copyOf(listing.listHostNames(Hosts.decodeSet(hostSet)));
+      for (int slot = 0; slot < placement.getSlotCount(); slot++) {
+        if (!hosts.contains(placement.getWorker(slot).getHost())) {
+          readers.clear(slot);
+        }
+      }
+    }
+    return readers;
+  }
+}

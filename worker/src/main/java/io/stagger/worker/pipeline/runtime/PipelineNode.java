@@ -1,0 +1,381 @@
+package io.stagger.worker.pipeline.runtime;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stagger.transport.proto.StageProgress;
+import io.stagger.transport.runtime.EventLoop;
+import io.stagger.worker.pipeline.OutputId;
+import io.stagger.worker.pipeline.Phase;
+import io.stagger.worker.pipeline.Step;
+import io.stagger.worker.pipeline.proto.FetchMessage;
+import io.stagger.worker.pipeline.proto.Inventory;
+import io.stagger.worker.pipeline.proto.Orders;
+import io.stagger.worker.pipeline.proto.PipelineMessage;
+import io.stagger.worker.pipeline.spill.OutputStore;
+import io.stagger.worker.runtime.Channel;
+import io.stagger.worker.runtime.FailureDetector;
+import io.stagger.worker.runtime.Messenger;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.runtime.proto.Envelope;
+import io.stagger.worker.stage.Placement;
+import io.stagger.worker.stage.StageBlocks;
+import io.stagger.worker.stage.StageControl;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's part in a pipeline. It follows the scheduler of the highest term that it knows, and
+ * of those the highest slot. Slot 0 has term 1. A successor starts the next term when the scheduler
+ * is lost or leaving, or when the scheduler and all earlier successors are silent.
+ */
+public final class PipelineNode implements FailureDetector.Listener {
+  /** The sequence of the final commit. Checkpoints have lower ones. */
+  public static final long FINAL_SEQUENCE = 1 << 20;
+
+  /** The services of the stage's worker. */
+  public record Services(
+      EventLoop loop,
+      Topology topology,
+      Messenger messenger,
+      FailureDetector detector,
+      TaskExecutor executor,
+      StageBlocks blocks,
+      StageControl control) {}
+
+  private static final int SUCCESSOR_COUNT = 3;
+  private static final int NO_SCHEDULER = -1;
+
+  /** The setup usually arrives from the stage, and an announcement from the scheduler. */
+  private static final Duration REQUEST_DELAY = Duration.ofSeconds(1);
+
+  /** The progress that remains after each phase, since their number is not known. */
+  private static final double REMAINING_FRACTION = 0.7;
+
+  private final Services services;
+  private final Topology topology;
+  private final PipelineHost host;
+  private final OutputStore store;
+  private final Channel<Empty> channel;
+  private final StepChain chain;
+  private final OutputServer server;
+  private final InputFetcher fetcher;
+  private final BlockWriter blockWriter;
+  private final TaskQueue queue;
+  private @Nullable Scheduler scheduler;
+  private int[] successors = {};
+  private int term;
+  private int schedulerSlot;
+  private boolean isSchedulerLost;
+  private int setupRequestTerm;
+
+  /** Fetched inputs, served chunks and unwritten blocks each take up to {@code bufferBytes}. */
+  public PipelineNode(Services services, PipelineHost host, OutputStore store, long bufferBytes) {
+    this.services = services;
+    this.host = host;
+    this.store = store;
+    topology = services.topology;
+    channel = services.messenger.getChannel(Envelope.Channel.CONTROL);
+    Channel<FetchMessage> fetches = services.messenger.getChannel(Envelope.Channel.EXCHANGE);
+    chain = new StepChain(services.executor, this::onStep);
+    server = new OutputServer(store, topology, services.executor, fetches, bufferBytes);
+    fetcher =
+        new InputFetcher(
+            topology,
+            fetches,
+            lost -> sendToScheduler(PipelineMessage.newBuilder().setLostOutputs(lost)));
+    blockWriter = new BlockWriter(services.blocks, bufferBytes);
+    queue =
+        new TaskQueue(
+            topology,
+            services.executor,
+            host,
+            chain,
+            store,
+            fetcher,
+            blockWriter,
+            bufferBytes,
+            this::sendToScheduler);
+  }
+
+  /** Starts to handle messages. Tasks wait for {@link #startPipeline}. */
+  public void start() {
+    if (topology.getPlacement().getBindingEpoch(topology.getLocalWorker()) > 0) {
+      schedulerSlot = NO_SCHEDULER;
+      isSchedulerLost = true;
+      services.loop.schedule(REQUEST_DELAY, this::replaceScheduler);
+    } else {
+      term = 1;
+      if (topology.getLocalWorker() == schedulerSlot) {
+        scheduler = createScheduler(/* collectsInventories= */ false);
+      }
+    }
+    findSuccessors();
+    services.detector.start(this);
+    services.messenger.setReceiver(Envelope.Channel.EXCHANGE, FetchMessage.parser(), this::onFetch);
+    services.messenger.setReceiver(
+        Envelope.Channel.CONTROL,
+        Empty.parser(),
+        (sender, _, payload) -> onMessage(sender, payload));
+  }
+
+  public void startPipeline(Phase firstPhase) {
+    if (!isStarted()) {
+      chain.addStep(firstPhase);
+      replaceScheduler();
+    }
+  }
+
+  public boolean isStarted() {
+    return chain.getStepCount() > 0;
+  }
+
+  /** Returns the result of the first phase, which must have ended. */
+  public ByteString getFirstResult() {
+    return chain.listResults(0).getFirst().getContent();
+  }
+
+  public void applyPlacement(Placement previous, Placement current) {
+    for (int slot : current.listLostSlots(previous)) {
+      fetcher.onSlotLost(slot);
+      isSchedulerLost |= slot == schedulerSlot;
+      if (scheduler != null) {
+        checkStarted();
+        scheduler.onSlotLost(slot);
+      }
+    }
+    if (scheduler != null) {
+      IntStream.of(current.listBoundSlots(previous)).forEach(scheduler::onSlotBound);
+      scheduler.scheduleReview();
+    }
+    findSuccessors();
+    replaceScheduler();
+  }
+
+  public void close() {
+    queue.cancelRuns();
+  }
+
+  @Override
+  public void onTick() {
+    if (scheduler != null) {
+      scheduler.onTick();
+    } else if (isStarted() && term > 0 && findRank() >= 0) {
+      int[] predecessors =
+          IntStream.concat(
+                  isSchedulerLost ? IntStream.empty() : IntStream.of(schedulerSlot),
+                  IntStream.of(successors).limit(findRank()))
+              .toArray();
+      IntStream.of(predecessors).forEach(services.detector::probeIfSilent);
+      if (IntStream.of(predecessors).allMatch(services.detector::isSuspected)) {
+        startTerm(term + 1);
+      }
+    }
+  }
+
+  @Override
+  public void onSuspicionChanged(int worker) {
+    if (scheduler != null) {
+      scheduler.scheduleReview();
+    }
+  }
+
+  private int findRank() {
+    return IntStream.range(0, successors.length)
+        .filter(rank -> successors[rank] == topology.getLocalWorker())
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Those that were bound earlier know more results, and come first. */
+  private void findSuccessors() {
+    Placement placement = topology.getPlacement();
+    int slotCount = topology.getWorkerCount();
+    successors =
+        IntStream.rangeClosed(1, slotCount)
+            .map(distance -> Math.floorMod(schedulerSlot + distance, slotCount))
+            .filter(slot -> placement.isLive(slot) && (isSchedulerLost || slot != schedulerSlot))
+            .boxed()
+            .sorted(
+                Comparator.comparing(placement::isLeaving)
+                    .thenComparingInt(placement::getBindingEpoch))
+            .limit(SUCCESSOR_COUNT)
+            .mapToInt(Integer::intValue)
+            .toArray();
+  }
+
+  /** Every worker asks, because the successor may not have heard of the scheduler's term. */
+  private void replaceScheduler() {
+    Placement placement = topology.getPlacement();
+    if (successors.length > 0
+        && (isSchedulerLost
+            || (isStarted()
+                && placement.isLeaving(schedulerSlot)
+                && !placement.isLeaving(successors[0])))) {
+      sendMessage(successors[0], PipelineMessage.newBuilder().setTakeoverRequest(true));
+    }
+  }
+
+  private void startTerm(int newTerm) {
+    checkStarted();
+    followScheduler(newTerm, topology.getLocalWorker());
+    scheduler = createScheduler(/* collectsInventories= */ true);
+  }
+
+  /** The stage distributes the setup without regard to lost workers. */
+  private void checkStarted() {
+    if (!isStarted()) {
+      services.control.restartStage("a worker was lost before the input was listed");
+    }
+  }
+
+  private void followScheduler(int newTerm, int slot) {
+    if (scheduler != null) {
+      scheduler.close();
+      scheduler = null;
+    }
+    term = newTerm;
+    schedulerSlot = slot;
+    isSchedulerLost = false;
+    findSuccessors();
+  }
+
+  private Scheduler createScheduler(boolean collectsInventories) {
+    return new Scheduler(
+        new Scheduler.Services(
+            services.loop,
+            topology,
+            services.detector,
+            services.executor,
+            services.control,
+            host,
+            chain,
+            this::sendMessage),
+        collectsInventories);
+  }
+
+  private void onStep(Step step) {
+    int index = chain.getStepCount() - 1;
+    if (index > 0 && step instanceof Phase) {
+      for (OutputId id : chain.getPhase(index - 1).listReleasedOutputs()) {
+        AutoCloseable file = store.releaseOutput(chain.findPhase(id.phase()), id.output());
+        services.executor.runBlocking(
+            () -> {
+              file.close();
+              return file;
+            },
+            _ -> {});
+      }
+    }
+    services.control.reportProgress(
+        StageProgress.newBuilder()
+            .setFraction(1 - Math.pow(REMAINING_FRACTION, index + 0.5))
+            .build());
+    if (scheduler != null) {
+      scheduler.scheduleReview();
+    }
+    queue.advanceTasks();
+  }
+
+  private void onFetch(int sender, FetchMessage message, ByteBuffer payload) {
+    if (message.hasRequest()) {
+      server.onRequest(sender, message.getRequestId(), payload);
+    } else {
+      fetcher.onReply(message.getRequestId(), message.getReply(), payload);
+      if (message.getReply().getIsLast()) {
+        queue.advanceTasks();
+      }
+    }
+  }
+
+  private void onMessage(int sender, ByteBuffer payload) {
+    PipelineMessage message;
+    try {
+      message = PipelineMessage.parseFrom(payload);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("malformed pipeline message from slot " + sender, e);
+    }
+    boolean isCurrent = message.getTerm() == term;
+    switch (message.getBodyCase()) {
+      case ANNOUNCEMENT -> onAnnouncement(sender, message.getTerm(), message.getAnnouncement());
+      case ORDERS -> {
+        if (isCurrent && sender == schedulerSlot) {
+          applyOrders(message.getOrders());
+        }
+      }
+      case TAKEOVER_REQUEST -> {
+        if (message.getTerm() >= term) {
+          startTerm(message.getTerm() + 1);
+        }
+      }
+      case SETUP_REQUEST ->
+          sendMessage(sender, PipelineMessage.newBuilder().setSetup(host.getSetup()));
+      case SETUP -> {
+        if (!isStarted()) {
+          host.applySetup(message.getSetup());
+        }
+      }
+      case INVENTORY, REPORT, STORING, LOST_OUTPUTS, SPILL_FAILURE, BODY_NOT_SET -> {
+        if (isCurrent && scheduler != null) {
+          scheduler.onMessage(sender, message);
+        }
+      }
+    }
+  }
+
+  private void onAnnouncement(int sender, int newTerm, int knownResultCount) {
+    if (newTerm > term || (newTerm == term && sender > schedulerSlot)) {
+      followScheduler(newTerm, sender);
+    } else if (newTerm != term || sender != schedulerSlot) {
+      return;
+    }
+    sendToScheduler(
+        PipelineMessage.newBuilder()
+            .setInventory(
+                Inventory.newBuilder()
+                    .addAllResults(chain.listResults(knownResultCount))
+                    .setResultCount(chain.getResultCount())
+                    .addAllReports(queue.listReports())
+                    .addAllUnfinishedTasks(queue.listUnfinishedTasks())));
+    replaceScheduler();
+  }
+
+  private void applyOrders(Orders orders) {
+    orders.getResultsList().forEach(chain::addResult);
+    fetcher.applyLocations(orders.getLocationsList());
+    if (orders.hasPartitionSlots()) {
+      blockWriter.setSlots(orders.getPartitionSlots());
+    }
+    queue.applyOrders(orders);
+    queue.advanceTasks();
+    if (!isStarted() && setupRequestTerm < term) {
+      setupRequestTerm = term;
+      boolean isJoiner = topology.getPlacement().getBindingEpoch(topology.getLocalWorker()) > 0;
+      services.loop.schedule(isJoiner ? Duration.ZERO : REQUEST_DELAY, this::requestSetup);
+    }
+  }
+
+  private void requestSetup() {
+    if (!isStarted()) {
+      sendToScheduler(PipelineMessage.newBuilder().setSetupRequest(true));
+    }
+  }
+
+  private void sendToScheduler(PipelineMessage.Builder message) {
+    if (!isSchedulerLost) {
+      sendMessage(schedulerSlot, message);
+    }
+  }
+
+  /** The payload of a message may be larger than its header. */
+  private void sendMessage(int slot, PipelineMessage.Builder message) {
+    channel.send(
+        slot,
+        Empty.getDefaultInstance(),
+        ByteBuffer.wrap(message.setTerm(term).build().toByteArray()));
+  }
+}

@@ -1,0 +1,17 @@
+package io.stagger.worker.pipeline.runtime;
+
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task whose inputs are available.
+ *
+ * @param pieceBytes the estimated size of its input pieces
+ * @param weight its relative duration among the tasks of its phase, which is positive
+ * @param readers the slots that can run it, or null for all
+ */
+record PlannedTask(TaskKey key, long pieceBytes, long weight, @Nullable BitSet readers) {
+  boolean canRunOn(int slot) {
+    return readers == null || readers.get(slot);
+  }
+}

@@ -1,0 +1,536 @@
+package io.stagger.worker.pipeline.runtime;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.runtime.EventLoop;
+import io.stagger.worker.pipeline.Phase;
+import io.stagger.worker.pipeline.Step;
+import io.stagger.worker.pipeline.proto.Inventory;
+import io.stagger.worker.pipeline.proto.Locations;
+import io.stagger.worker.pipeline.proto.LostOutputs;
+import io.stagger.worker.pipeline.proto.PartitionSlots;
+import io.stagger.worker.pipeline.proto.PhaseResult;
+import io.stagger.worker.pipeline.proto.PipelineMessage;
+import io.stagger.worker.pipeline.proto.TaskRef;
+import io.stagger.worker.pipeline.proto.TaskReport;
+import io.stagger.worker.runtime.FailureDetector;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.StageControl;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns the tasks of a pipeline during one term. Its invariant: every needed task whose inputs
+ * are available is on a worker that answers. Events only record facts, and {@link #reconcile}
+ * restores the invariant.
+ */
+final class Scheduler {
+  /** The services of the scheduler's worker. {@code sender} takes a slot and a message. */
+  record Services(
+      EventLoop loop,
+      Topology topology,
+      FailureDetector detector,
+      TaskExecutor executor,
+      StageControl control,
+      PipelineHost host,
+      StepChain chain,
+      BiConsumer<Integer, PipelineMessage.Builder> sender) {}
+
+  /** A restarted worker returns within this time. A new attempt then lists the input again. */
+  private static final Duration READER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The loss that has rejected a commit is known within this time. */
+  private static final Duration REJECTION_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration BALANCE_INTERVAL = Duration.ofMillis(5);
+  private static final Duration BALANCE_INTERVAL_PER_SLOT = Duration.ofNanos(100_000);
+
+  private final Services services;
+  private final Topology topology;
+  private final StepChain chain;
+  private final Lineage lineage;
+  private final LoadBalancer balancer = new LoadBalancer();
+
+  /** The live slots. */
+  private final Map<Integer, SlotQueue> queues = new TreeMap<>();
+
+  /** The needed tasks that are on no queue. */
+  private final List<TaskKey> unassignedTasks = new ArrayList<>();
+
+  private final Map<TaskKey, Long> unreadableSinceNanos = new HashMap<>();
+  private final List<Locations> locationLog = new ArrayList<>();
+  private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
+  private @Nullable PartitionSlots partitionSlots;
+  private boolean needsReview = true;
+  private boolean isReconcileScheduled;
+  private boolean isBalanceScheduled;
+  private boolean isCommitting;
+  private boolean isClosed;
+  private boolean hasAssigned;
+  private int rejectionCount;
+  private int reducedPhaseCount;
+  private int idleTickCount;
+
+  /** Without {@code collectsInventories}, no worker has run a task. */
+  Scheduler(Services services, boolean collectsInventories) {
+    this.services = services;
+    topology = services.topology;
+    chain = services.chain;
+    lineage = new Lineage(chain);
+    IntStream.range(0, topology.getWorkerCount())
+        .filter(topology::isLive)
+        .forEach(slot -> addQueue(slot, collectsInventories));
+    scheduleReconcile();
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  void onSlotBound(int slot) {
+    addQueue(slot, /* collectsInventory= */ true);
+  }
+
+  void onSlotLost(int slot) {
+    queues.remove(slot);
+    for (int phase = 0; phase < lineage.getPhaseCount(); phase++) {
+      PhaseOutputs outputs = lineage.getOutputs(phase);
+      IntStream.range(0, outputs.getTaskCount())
+          .filter(task -> outputs.getSlot(task) == slot)
+          .forEach(outputs::removeOutputs);
+    }
+    scheduleReview();
+  }
+
+  /** The chain, the placement or a suspicion has changed. */
+  void scheduleReview() {
+    needsReview = true;
+    scheduleReconcile();
+  }
+
+  /** Probes cost a message to each worker, so they start only when reports have stopped. */
+  void onTick() {
+    if (idleTickCount++ > 0) {
+      queues.keySet().forEach(services.detector::probeIfSilent);
+    }
+    if (!unreadableSinceNanos.isEmpty()) {
+      scheduleReconcile();
+    }
+  }
+
+  void onMessage(int sender, PipelineMessage message) {
+    SlotQueue queue = Objects.requireNonNull(queues.get(sender));
+    message.getInventory().getResultsList().forEach(chain::addResult);
+    // An event may name a phase that this worker is still planning.
+    deferredEvents.add(() -> {
+      if (queue.equals(queues.get(sender))) {
+        applyMessage(queue, message);
+      }
+    });
+    idleTickCount = 0;
+    scheduleReconcile();
+  }
+
+  private void addQueue(int slot, boolean collectsInventory) {
+    SlotQueue queue = new SlotQueue(slot, topology.getWorker(slot).getThreadCount());
+    queues.put(slot, queue);
+    queue.hasInventory = !collectsInventory;
+    if (collectsInventory) {
+      services.sender.accept(
+          slot, PipelineMessage.newBuilder().setAnnouncement(chain.getResultCount()));
+    }
+  }
+
+  private void applyMessage(SlotQueue queue, PipelineMessage message) {
+    if (message.hasInventory()) {
+      applyInventory(queue, message.getInventory());
+    } else if (message.hasReport()) {
+      applyReport(queue, message.getReport(), message.getTaskNanos());
+    } else if (message.hasStoring()) {
+      TaskKey key = TaskKey.of(message.getStoring());
+      endRun(queue, key, message.getTaskNanos());
+      queue.storingTasks.add(key);
+    } else if (message.hasLostOutputs()) {
+      applyLoss(queue, message.getLostOutputs());
+    } else {
+      queue.spillFailure = message.getSpillFailure();
+      needsReview = true;
+    }
+  }
+
+  private void applyInventory(SlotQueue queue, Inventory inventory) {
+    queue.hasInventory = true;
+    queue.needsLocations = true;
+    queue.sentResultCount = inventory.getResultCount();
+    for (TaskReport report : inventory.getReportsList()) {
+      if (lineage.getOutputs(report.getPhase()).getUnavailableTasks().get(report.getTask())) {
+        lineage.addReport(report, queue.slot);
+      }
+    }
+    for (TaskRef task : inventory.getUnfinishedTasksList()) {
+      queue.adoptTask(planTask(TaskKey.of(task), 0), services.loop.nanoTime());
+    }
+    needsReview = true;
+  }
+
+  private void applyReport(SlotQueue queue, TaskReport report, long taskNanos) {
+    TaskKey key = new TaskKey(report.getPhase(), report.getTask());
+    endRun(queue, key, taskNanos);
+    queue.storingTasks.remove(key);
+    if (lineage.isNeeded(key)) {
+      lineage.addReport(report, queue.slot);
+      unassignedTasks.remove(key);
+      // A holder may have been lost during the write.
+      needsReview |=
+          report.getBlocksCount() > 0 && !hasLiveHolders(report, listLiveIncarnations(), 1);
+      if (key.phase() < lineage.getPhaseCount() - 1
+          && lineage.getNeededTasks(key.phase()).isEmpty()) {
+        queues
+            .values()
+            .forEach(waiting -> waiting.resumeTasks(key.phase(), services.loop.nanoTime()));
+      }
+    }
+  }
+
+  /** Ends all runs of a task, the first of which {@code queue} has computed. */
+  private void endRun(SlotQueue queue, TaskKey key, long taskNanos) {
+    long nowNanos = services.loop.nanoTime();
+    SlotQueue.Entry entry = queue.removeTask(key, nowNanos);
+    if (entry != null) {
+      balancer.recordTask(queue, entry, taskNanos, nowNanos);
+      queues.values().forEach(other -> other.cancelTask(key, nowNanos));
+    }
+  }
+
+  private void applyLoss(SlotQueue reporter, LostOutputs lost) {
+    reporter.needsLocations = true;
+    for (TaskRef task : lost.getTasksList()) {
+      PhaseOutputs outputs = lineage.getOutputs(task.getPhase());
+      if (outputs.getSlot(task.getTask()) == lost.getSlot()) {
+        outputs.removeOutputs(task.getTask());
+        needsReview = true;
+      }
+    }
+  }
+
+  private void scheduleReconcile() {
+    if (!isReconcileScheduled) {
+      isReconcileScheduled = true;
+      services.loop.execute(this::reconcile);
+    }
+  }
+
+  private void reconcile() {
+    isReconcileScheduled = false;
+    if (isClosed || !chain.isPlanned()) {
+      return;
+    }
+    addPhases();
+    while (!deferredEvents.isEmpty()) {
+      deferredEvents.remove().run();
+    }
+    if (queues.values().stream().anyMatch(queue -> !queue.hasInventory && isAwaited(queue))) {
+      return;
+    }
+    if (needsReview) {
+      reviewTasks();
+    }
+    assignTasks();
+    sendOrders();
+    if (lineage.getNeededTasks(lineage.getPhaseCount() - 1).isEmpty()) {
+      endPhase();
+    } else if (!isBalanceScheduled) {
+      isBalanceScheduled = true;
+      services.loop.schedule(
+          BALANCE_INTERVAL.plus(BALANCE_INTERVAL_PER_SLOT.multipliedBy(queues.size())),
+          this::balanceLoad);
+    }
+  }
+
+  /** The first assignment waits for the inventories, so that it repeats no finished task. */
+  private boolean isAwaited(SlotQueue queue) {
+    return services.detector.isResponsive(queue.slot) && !hasAssigned;
+  }
+
+  private void addPhases() {
+    int previousCount = lineage.getPhaseCount();
+    while (lineage.getPhaseCount() < chain.getStepCount()
+        && chain.getStep(lineage.getPhaseCount()) instanceof Phase) {
+      lineage.addPhase();
+    }
+    if (lineage.getPhaseCount() > previousCount) {
+      needsReview = true;
+      services.host.onStepScheduled(chain.getPhase(lineage.getPhaseCount() - 1));
+    }
+  }
+
+  /** Derives the availability of all outputs, the needed tasks, and those without a worker. */
+  private void reviewTasks() {
+    needsReview = false;
+    hasAssigned = true;
+    Set<Long> incarnations = listLiveIncarnations();
+    for (int phase = 0; phase < lineage.getPhaseCount(); phase++) {
+      PhaseOutputs outputs = lineage.getOutputs(phase);
+      for (int task = 0; task < outputs.getTaskCount(); task++) {
+        TaskReport report = outputs.findReport(task);
+        int slot = outputs.getSlot(task);
+        outputs.setAvailable(
+            task,
+            report != null
+                && hasLiveHolders(report, incarnations, 1)
+                && (slot == InputFetcher.EMPTY_OUTPUT
+                    || (slot >= 0 && services.detector.isResponsive(slot))));
+      }
+    }
+    lineage.findNeededTasks();
+    Set<TaskKey> assignedTasks = new HashSet<>();
+    for (SlotQueue queue : queues.values()) {
+      boolean isResponsive = services.detector.isResponsive(queue.slot);
+      for (SlotQueue.Entry entry : List.copyOf(queue.entries)) {
+        TaskKey key = entry.task.key();
+        boolean isDismissed =
+            queue.spillFailure != null || (!entry.isStarted && (!isResponsive || isLeaving(queue)));
+        if (!lineage.isNeeded(key) || isDismissed) {
+          queue.cancelTask(key, services.loop.nanoTime());
+        } else if (isResponsive) {
+          assignedTasks.add(key);
+        }
+      }
+      if (isResponsive) {
+        assignedTasks.addAll(queue.storingTasks);
+      }
+      queue.needsLocations |= !queue.entries.isEmpty();
+    }
+    unassignedTasks.clear();
+    for (int phase = 0; phase < lineage.getPhaseCount(); phase++) {
+      for (int task : lineage.getNeededTasks(phase).stream().toArray()) {
+        if (!assignedTasks.contains(new TaskKey(phase, task))) {
+          unassignedTasks.add(new TaskKey(phase, task));
+        }
+      }
+    }
+    unreadableSinceNanos.keySet().retainAll(new HashSet<>(unassignedTasks));
+  }
+
+  private void assignTasks() {
+    Map<Integer, List<TaskKey>> readyByPhase =
+        unassignedTasks.stream()
+            .filter(lineage::hasInputs)
+            .collect(Collectors.groupingBy(TaskKey::phase, TreeMap::new, Collectors.toList()));
+    Set<TaskKey> assignedTasks = new HashSet<>();
+    readyByPhase.forEach((phase, keys) -> {
+      int taskCount = lineage.getOutputs(phase).getTaskCount();
+      List<SlotQueue> usable = listUsableQueues();
+      TaskPlacer placer =
+          new TaskPlacer(usable, topology.getWorkerCount(), phase, taskCount, keys.size());
+      for (TaskKey key : keys) {
+        if (tryAssignTask(key, placer)) {
+          assignedTasks.add(key);
+          unreadableSinceNanos.remove(key);
+        }
+      }
+    });
+    unassignedTasks.removeIf(assignedTasks::contains);
+  }
+
+  private boolean tryAssignTask(TaskKey key, TaskPlacer placer) {
+    Int2LongOpenHashMap bytesBySlot = lineage.estimateInputBytes(key);
+    PlannedTask task = planTask(key, bytesBySlot.values().longStream().sum());
+    int sourceSlot = findSource(key).map(PipelineHost.Source::preferredSlot).orElse(-1);
+    SlotQueue queue = placer.chooseQueue(task, sourceSlot, bytesBySlot);
+    if (queue == null) {
+      queue = findLastResort(task);
+    }
+    if (queue != null && !queue.hasTask(key)) {
+      queue.addTask(task, services.loop.nanoTime());
+    }
+    return queue != null;
+  }
+
+  /** Returns a leaving worker for a task that no other can run, or else waits or gives up. */
+  private @Nullable SlotQueue findLastResort(PlannedTask task) {
+    List<SlotQueue> readers =
+        queues.values().stream().filter(queue -> task.canRunOn(queue.slot)).toList();
+    long nowNanos = services.loop.nanoTime();
+    if (readers.isEmpty()) {
+      if (nowNanos - unreadableSinceNanos.computeIfAbsent(task.key(), _ -> nowNanos)
+          > READER_TIMEOUT.toNanos()) {
+        services.control.restartStage("no worker can read a split of the input");
+      }
+    } else if (readers.stream().allMatch(queue -> queue.spillFailure != null)) {
+      throw new StaggerException(
+          ErrorCode.REFUSED,
+          "the workers cannot store the temporary files of the import (%s); free disk space, or add workers"
+              .formatted(readers.getFirst().spillFailure));
+    }
+    return readers.stream()
+        .filter(this::canRunTasks)
+        .min(Comparator.comparingInt(queue -> queue.entries.size()))
+        .orElse(null);
+  }
+
+  private PlannedTask planTask(TaskKey key, long pieceBytes) {
+    Optional<PipelineHost.Source> source = findSource(key);
+    return new PlannedTask(
+        key,
+        pieceBytes,
+        1 + pieceBytes + source.map(PipelineHost.Source::byteCount).orElse(0L),
+        source.map(PipelineHost.Source::readers).orElse(null));
+  }
+
+  private Optional<PipelineHost.Source> findSource(TaskKey key) {
+    return services.host.findSource(chain.getPhase(key.phase()), key.task());
+  }
+
+  private void balanceLoad() {
+    isBalanceScheduled = false;
+    if (!isClosed) {
+      balancer.balanceQueues(listUsableQueues(), lineage::hasInputs, services.loop.nanoTime());
+      reconcile();
+    }
+  }
+
+  private List<SlotQueue> listUsableQueues() {
+    return queues.values().stream()
+        .filter(queue -> canRunTasks(queue) && !isLeaving(queue))
+        .toList();
+  }
+
+  private boolean canRunTasks(SlotQueue queue) {
+    return queue.hasInventory
+        && queue.spillFailure == null
+        && services.detector.isResponsive(queue.slot);
+  }
+
+  private boolean isLeaving(SlotQueue queue) {
+    return topology.getPlacement().isLeaving(queue.slot);
+  }
+
+  /** Results and locations go only to workers that have a use for them. */
+  private void sendOrders() {
+    int lastPhase = lineage.getPhaseCount() - 1;
+    for (SlotQueue queue : queues.values()) {
+      var orders = queue.orders;
+      if (!queue.needsLocations
+          && orders.getAddedTasksCount() + orders.getCancelledTasksCount() == 0) {
+        continue;
+      }
+      for (int phase = 0; phase < lastPhase; phase++) {
+        Optional.ofNullable(lineage.getOutputs(phase).takeChangedLocations())
+            .ifPresent(locationLog::add);
+      }
+      orders
+          .addAllResults(chain.listResults(queue.sentResultCount))
+          .addAllLocations(locationLog.subList(queue.sentLocationCount, locationLog.size()));
+      if (!queue.hasPartitionSlots && planPartitions(chain.getPhase(lastPhase))) {
+        queue.hasPartitionSlots = true;
+        orders.setPartitionSlots(partitionSlots);
+      }
+      queue.sentResultCount = chain.getResultCount();
+      queue.sentLocationCount = locationLog.size();
+      queue.needsLocations = false;
+      if (orders.build().getSerializedSize() > 0) {
+        services.sender.accept(queue.slot, PipelineMessage.newBuilder().setOrders(orders));
+      }
+      orders.clear();
+    }
+  }
+
+  /** Returns whether {@code phase} stores blocks. */
+  private boolean planPartitions(Phase phase) {
+    if (partitionSlots == null) {
+      long[] weights = phase.listPartitionWeights();
+      partitionSlots = weights.length == 0 ? null : services.host.planPartitions(phase, weights);
+    }
+    return partitionSlots != null;
+  }
+
+  private void endPhase() {
+    int index = lineage.getPhaseCount() - 1;
+    if (chain.getStep(chain.getStepCount() - 1) instanceof Step.Completion completion) {
+      if (!isCommitting) {
+        isCommitting = true;
+        List<ManifestEntry> blocks =
+            listReports(index).stream().flatMap(report -> report.getBlocksList().stream()).toList();
+        services.host.commitBlocks(completion, blocks, this::onCommitRejected);
+      }
+    } else if (reducedPhaseCount <= index) {
+      reducedPhaseCount = index + 1;
+      Phase phase = chain.getPhase(index);
+      List<TaskReport> reports = listReports(index);
+      services.executor.submitTask(
+          TaskExecutor.Priority.URGENT,
+          "reduce summaries",
+          () ->
+              phase.reduceSummaries(
+                  reports.stream().map(report -> report.getSummary().toByteArray()).toList()),
+          result ->
+              chain.addResult(
+                  PhaseResult.newBuilder()
+                      .setPhase(index)
+                      .setContent(UnsafeByteOperations.unsafeWrap(result))
+                      .build()));
+    }
+  }
+
+  private void onCommitRejected() {
+    services.loop.schedule(
+        REJECTION_TIMEOUT,
+        () -> {
+          int index = lineage.getPhaseCount() - 1;
+          PhaseOutputs outputs = lineage.getOutputs(index);
+          Set<Long> incarnations = listLiveIncarnations();
+          int[] tasks =
+              listReports(index).stream()
+                  .filter(report -> !hasLiveHolders(report, incarnations, 2))
+                  .mapToInt(TaskReport::getTask)
+                  .toArray();
+          if (!isClosed && tasks.length == 0 && ++rejectionCount > 1) {
+            services.control.restartStage(
+                "a block lost a holder before its manifest was committed");
+          }
+          IntStream.of(tasks).forEach(outputs::removeOutputs);
+          isCommitting = false;
+          scheduleReview();
+        });
+  }
+
+  private List<TaskReport> listReports(int phase) {
+    PhaseOutputs outputs = lineage.getOutputs(phase);
+    return IntStream.range(0, outputs.getTaskCount())
+        .mapToObj(task -> Objects.requireNonNull(outputs.findReport(task)))
+        .toList();
+  }
+
+  private Set<Long> listLiveIncarnations() {
+    return queues.keySet().stream()
+        .map(slot -> topology.getWorker(slot).getIncarnation())
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean hasLiveHolders(TaskReport report, Set<Long> incarnations, int minCount) {
+    return report.getBlocksList().stream()
+        .allMatch(entry ->
+            entry.getBlock().getHoldersList().stream().filter(incarnations::contains).count()
+                >= minCount);
+  }
+}

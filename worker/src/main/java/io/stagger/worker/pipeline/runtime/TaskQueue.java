@@ -1,0 +1,277 @@
+package io.stagger.worker.pipeline.runtime;
+
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.worker.pipeline.InputRange;
+import io.stagger.worker.pipeline.Phase;
+import io.stagger.worker.pipeline.proto.LostOutputs;
+import io.stagger.worker.pipeline.proto.Orders;
+import io.stagger.worker.pipeline.proto.PipelineMessage;
+import io.stagger.worker.pipeline.proto.TaskRef;
+import io.stagger.worker.pipeline.proto.TaskReport;
+import io.stagger.worker.pipeline.spill.OutputStore;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the tasks that the scheduler has given to this worker, those of earlier phases first.
+ *
+ * <p>A task goes from <em>queued</em> to <em>loading</em> when its batch is requested, to
+ * <em>running</em> when the batch is complete and a thread is free, and to <em>storing</em> if it
+ * has blocks. It is queued again if one of its local inputs is lost.
+ */
+final class TaskQueue {
+  /** With less, the messages of an all-to-all fetch would cost more than its bytes. */
+  private static final long MIN_BATCH_BYTES_PER_WORKER = 512 << 10;
+
+  private enum State {
+    QUEUED,
+    LOADING,
+    RUNNING,
+    STORING
+  }
+
+  /** {@code entries} still need the inputs, whose size is about {@code byteCount}. */
+  private record Load(InputBatch batch, int phase, long byteCount, List<Entry> entries) {}
+
+  private static final class Entry {
+    final TaskKey key;
+    final long inputBytes;
+    State state = State.QUEUED;
+    long nanos;
+    List<InputRange> ranges = List.of();
+    @Nullable Load load;
+    @Nullable TaskRun run;
+
+    Entry(TaskRef task) {
+      key = TaskKey.of(task);
+      inputBytes = task.getInputBytes();
+    }
+  }
+
+  private final Topology topology;
+  private final TaskExecutor executor;
+  private final PipelineHost host;
+  private final StepChain chain;
+  private final OutputStore store;
+  private final InputFetcher fetcher;
+  private final BlockWriter blockWriter;
+  private final long maxLoadedBytes;
+  private final Consumer<PipelineMessage.Builder> reporter;
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<Load> loads = new ArrayList<>();
+  private final Set<TaskRun> runs = new LinkedHashSet<>();
+  private final Map<TaskKey, TaskReport> reports = new LinkedHashMap<>();
+
+  /** {@code reporter} sends a message to the scheduler. */
+  TaskQueue(
+      Topology topology,
+      TaskExecutor executor,
+      PipelineHost host,
+      StepChain chain,
+      OutputStore store,
+      InputFetcher fetcher,
+      BlockWriter blockWriter,
+      long maxLoadedBytes,
+      Consumer<PipelineMessage.Builder> reporter) {
+    this.topology = topology;
+    this.executor = executor;
+    this.host = host;
+    this.chain = chain;
+    this.store = store;
+    this.fetcher = fetcher;
+    this.blockWriter = blockWriter;
+    this.maxLoadedBytes = maxLoadedBytes;
+    this.reporter = reporter;
+  }
+
+  List<TaskReport> listReports() {
+    return List.copyOf(reports.values());
+  }
+
+  List<TaskRef> listUnfinishedTasks() {
+    return entries.stream().map(entry -> entry.key.toReference()).toList();
+  }
+
+  void applyOrders(Orders orders) {
+    Map<TaskKey, Entry> entriesByKey = new LinkedHashMap<>();
+    entries.forEach(entry -> entriesByKey.put(entry.key, entry));
+    for (TaskRef task : orders.getCancelledTasksList()) {
+      Entry entry = entriesByKey.get(TaskKey.of(task));
+      if (entry != null && entry.state != State.STORING) {
+        entriesByKey.remove(entry.key);
+        if (entry.run != null) {
+          entry.run.cancel();
+        }
+        releaseLoad(entry);
+      }
+    }
+    orders
+        .getAddedTasksList()
+        .forEach(task -> entriesByKey.putIfAbsent(TaskKey.of(task), new Entry(task)));
+    entries.clear();
+    entries.addAll(entriesByKey.values());
+    entries.sort(Comparator.comparingInt(entry -> entry.key.phase()));
+  }
+
+  void cancelRuns() {
+    runs.forEach(TaskRun::cancel);
+  }
+
+  /** Starts all loads and tasks that can start. */
+  void advanceTasks() {
+    do {
+      startRuns();
+    } while (tryStartLoad());
+  }
+
+  private void startRuns() {
+    for (Load load : List.copyOf(loads)) {
+      if (!canStartRun()) {
+        return;
+      } else if (load.batch.isComplete()) {
+        for (Entry entry : List.copyOf(load.entries)) {
+          if (entry.state == State.LOADING && canStartRun()) {
+            startRun(entry, load.batch);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean canStartRun() {
+    return runs.size() < executor.getThreadCount() && !blockWriter.isFull();
+  }
+
+  /**
+   * Loads of later phases do not count, because they may be waiting for the output of this one.
+   * Each further level of recovery can therefore exceed the memory limit once more.
+   */
+  private boolean tryStartLoad() {
+    List<Entry> queued = entries.stream().filter(entry -> entry.state == State.QUEUED).toList();
+    if (queued.isEmpty() || queued.getFirst().key.phase() >= chain.getStepCount()) {
+      return false;
+    }
+    int phase = queued.getFirst().key.phase();
+    List<Load> earlierLoads = loads.stream().filter(load -> load.phase <= phase).toList();
+    long waitingLoadCount =
+        earlierLoads.stream()
+            .filter(load -> load.entries.stream().anyMatch(entry -> entry.state == State.LOADING))
+            .count();
+    long freeBytes = maxLoadedBytes - earlierLoads.stream().mapToLong(Load::byteCount).sum();
+    List<Entry> selected = selectBatch(queued);
+    long byteCount = selected.stream().mapToLong(entry -> entry.inputBytes).sum();
+    // A running task's input counts against the task's own memory.
+    if (waitingLoadCount > 1
+        || (byteCount > freeBytes && (waitingLoadCount > 0 || !canStartRun()))) {
+      return false;
+    }
+    List<InputRange> ranges = new ArrayList<>();
+    for (Entry entry : selected) {
+      entry.ranges = chain.getPhase(phase).listInputs(entry.key.task());
+      ranges.addAll(entry.ranges);
+    }
+    Load load = new Load(new InputBatch(ranges, chain), phase, byteCount, selected);
+    for (Entry entry : selected) {
+      entry.state = State.LOADING;
+      entry.load = load;
+    }
+    loads.add(earlierLoads.size(), load);
+    fetcher.addBatch(load.batch);
+    return true;
+  }
+
+  private List<Entry> selectBatch(List<Entry> queued) {
+    long preferredBytes = MIN_BATCH_BYTES_PER_WORKER * topology.getWorkerCount();
+    List<Entry> selected = new ArrayList<>(queued.subList(0, 1));
+    long byteCount = queued.getFirst().inputBytes;
+    for (Entry entry : queued.subList(1, queued.size())) {
+      if (entry.key.phase() != queued.getFirst().key.phase()
+          || byteCount >= preferredBytes
+          || byteCount + entry.inputBytes > maxLoadedBytes / 2) {
+        break;
+      }
+      selected.add(entry);
+      byteCount += entry.inputBytes;
+    }
+    return selected;
+  }
+
+  private void startRun(Entry entry, InputBatch batch) {
+    TaskRun run = new TaskRun(entry.key, entry.ranges, batch, store);
+    entry.state = State.RUNNING;
+    entry.run = run;
+    runs.add(run);
+    Phase phase = chain.getPhase(entry.key.phase());
+    host.prepareTask(
+        phase,
+        entry.key.task(),
+        body ->
+            executor.submitTimedTask(
+                TaskExecutor.Priority.NORMAL,
+                phase.getName(),
+                () -> run.runBody(body),
+                (outcome, nanos) -> onRunEnded(entry, run, outcome, nanos)));
+  }
+
+  private void onRunEnded(Entry entry, TaskRun run, TaskRun.Outcome outcome, long nanos) {
+    entry.nanos = nanos;
+    runs.remove(run);
+    entry.run = null;
+    releaseLoad(entry);
+    switch (run.isCancelled() ? new TaskRun.Cancelled() : outcome) {
+      case TaskRun.Cancelled _ -> {}
+      case TaskRun.InputLost lost -> {
+        entry.state = State.QUEUED;
+        fetcher.reportLoss(
+            LostOutputs.newBuilder()
+                .setSlot(topology.getLocalWorker())
+                .addTasks(lost.producer().toReference())
+                .build());
+      }
+      case TaskRun.SpillFailed failed -> {
+        entries.remove(entry);
+        reporter.accept(PipelineMessage.newBuilder().setSpillFailure(failed.reason()));
+      }
+      case TaskRun.Finished finished when finished.blocks().isEmpty() ->
+          reportTask(entry, finished.report());
+      case TaskRun.Finished finished -> storeBlocks(entry, finished.report(), finished.blocks());
+    }
+    advanceTasks();
+  }
+
+  private void storeBlocks(Entry entry, TaskReport report, List<TaskRun.Block> blocks) {
+    entry.state = State.STORING;
+    reporter.accept(
+        PipelineMessage.newBuilder().setStoring(entry.key.toReference()).setTaskNanos(entry.nanos));
+    blockWriter.writeBlocks(
+        blocks,
+        (List<ManifestEntry> written) -> {
+          reportTask(entry, report.toBuilder().addAllBlocks(written).build());
+          advanceTasks();
+        });
+  }
+
+  private void reportTask(Entry entry, TaskReport report) {
+    entries.remove(entry);
+    reports.put(entry.key, report);
+    reporter.accept(PipelineMessage.newBuilder().setReport(report).setTaskNanos(entry.nanos));
+  }
+
+  private void releaseLoad(Entry entry) {
+    Load load = entry.load;
+    entry.load = null;
+    if (load != null && load.entries.remove(entry) && load.entries.isEmpty()) {
+      loads.removeIf(other -> other.batch == load.batch);
+      fetcher.removeBatch(load.batch);
+    }
+  }
+}
