@@ -3,6 +3,10 @@ package io.stagger.coordinator.core;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.coordinator.core.membership.IsolationDetector;
+import io.stagger.coordinator.core.membership.RollbackDetector;
+import io.stagger.coordinator.core.term.ReplicatedLog;
+import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.EntryApplier;
 import io.stagger.coordinator.metadata.WorkerTable;
@@ -176,7 +180,7 @@ public final class Coordinator implements ReplicatedLog.StateMachine {
       return;
     }
     if (RollbackDetector.proposeDeclaredRestores(term)) {
-      loop.schedule(Leader.TICK_INTERVAL, () -> startLeader(term));
+      loop.schedule(Term.TICK_INTERVAL, () -> startLeader(term));
     } else {
       leader = new Leader(term, blockClient, random, settings);
       leader.start();

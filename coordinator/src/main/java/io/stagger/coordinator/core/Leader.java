@@ -1,5 +1,24 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.coordinator.core.membership.AddressProbe;
+import io.stagger.coordinator.core.membership.DirectiveSender;
+import io.stagger.coordinator.core.membership.FailureDomainProbe;
+import io.stagger.coordinator.core.membership.RollbackDetector;
+import io.stagger.coordinator.core.membership.WorkerDepartures;
+import io.stagger.coordinator.core.membership.WorkerExpiry;
+import io.stagger.coordinator.core.membership.WorkerListSender;
+import io.stagger.coordinator.core.membership.WorkerSessions;
+import io.stagger.coordinator.core.repair.RepairScheduler;
+import io.stagger.coordinator.core.repair.SurplusCopyPolicy;
+import io.stagger.coordinator.core.scheduling.Admission;
+import io.stagger.coordinator.core.scheduling.CommitQueue;
+import io.stagger.coordinator.core.scheduling.DeferredFailures;
+import io.stagger.coordinator.core.scheduling.JobAborter;
+import io.stagger.coordinator.core.scheduling.JobMonitor;
+import io.stagger.coordinator.core.scheduling.JobScheduler;
+import io.stagger.coordinator.core.scheduling.ResultConfirmer;
+import io.stagger.coordinator.core.term.ConditionWaiters;
+import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.storage.BlockClient;
@@ -23,9 +42,7 @@ import org.slf4j.LoggerFactory;
  * Connects the leader's components for one term. They keep only state that heartbeats rebuild, and
  * they reconcile it with the replicated state after every change and on every tick.
  */
-final class Leader {
-  static final Duration TICK_INTERVAL = Duration.ofMillis(100);
-
+public final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
   private final Term term;
@@ -51,7 +68,8 @@ final class Leader {
   private boolean hasUnreconciledEntry;
   private boolean stopped;
 
-  Leader(Term term, BlockClient blockClient, RandomGenerator random, CoordinatorSettings settings) {
+  public Leader(
+      Term term, BlockClient blockClient, RandomGenerator random, CoordinatorSettings settings) {
     this.term = term;
     sessions = new WorkerSessions(term, settings.failureTimeout());
     departures = new WorkerDepartures(term, sessions);
@@ -132,7 +150,7 @@ final class Leader {
     return waiters;
   }
 
-  void onWorkerMessage(Peer sender, WorkerMessage message) {
+  public void onWorkerMessage(Peer sender, WorkerMessage message) {
     switch (message.getBodyCase()) {
       case HEARTBEAT -> onHeartbeat(sender, message.getHeartbeat());
       case REGISTRATION -> onRegistration(sender, message.getRegistration());
@@ -285,7 +303,7 @@ final class Leader {
       directives.onTick();
       workerLists.onTick();
       requestReconcile();
-      term.getLoop().schedule(TICK_INTERVAL, this::onTick);
+      term.getLoop().schedule(Term.TICK_INTERVAL, this::onTick);
     }
   }
 }

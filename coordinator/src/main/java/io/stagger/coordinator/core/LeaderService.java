@@ -2,6 +2,10 @@ package io.stagger.coordinator.core;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.coordinator.core.membership.FailureDomainProbe;
+import io.stagger.coordinator.core.scheduling.DeadlineTracker;
+import io.stagger.coordinator.core.term.ReplicatedLog;
+import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.CatalogRules;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobSubmission;

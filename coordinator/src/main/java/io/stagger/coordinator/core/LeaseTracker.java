@@ -2,6 +2,8 @@ package io.stagger.coordinator.core;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.coordinator.core.membership.WorkerSessions;
+import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.proto.AddLeaseBlock;
 import io.stagger.coordinator.proto.CloseLease;
@@ -28,7 +30,7 @@ import java.util.random.RandomGenerator;
  */
 final class LeaseTracker {
   private static final long IDLE_TIMEOUT_TICKS =
-      Duration.ofMinutes(10).dividedBy(Leader.TICK_INTERVAL);
+      Duration.ofMinutes(10).dividedBy(Term.TICK_INTERVAL);
 
   private static final class Usage {
     private final BitSet unreadEntries = new BitSet();

@@ -1,5 +1,7 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.coordinator.core.term.ConditionWaiters;
+import io.stagger.coordinator.core.term.Term;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.DirectoryDeletion;
 import io.stagger.transport.proto.DirectoryReport;

@@ -1,5 +1,8 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.coordinator.core.membership.WorkerDepartures;
+import io.stagger.coordinator.core.membership.WorkerSessions;
+import io.stagger.coordinator.core.scheduling.JobMonitor;
 import io.stagger.coordinator.history.JobActivity;
 import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.ClusterState;

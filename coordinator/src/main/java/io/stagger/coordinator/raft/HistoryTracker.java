@@ -1,6 +1,6 @@
 package io.stagger.coordinator.raft;
 
-import io.stagger.coordinator.core.ReplicatedLog;
+import io.stagger.coordinator.core.term.ReplicatedLog;
 import io.stagger.coordinator.raft.proto.LogHistory;
 import io.stagger.coordinator.raft.proto.LogSegment;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.stagger.coordinator.raft;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
-import io.stagger.coordinator.core.ReplicatedLog;
+import io.stagger.coordinator.core.term.ReplicatedLog;
 import io.stagger.transport.runtime.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;

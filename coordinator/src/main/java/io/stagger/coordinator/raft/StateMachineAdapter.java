@@ -1,6 +1,6 @@
 package io.stagger.coordinator.raft;
 
-import io.stagger.coordinator.core.ReplicatedLog;
+import io.stagger.coordinator.core.term.ReplicatedLog;
 import io.stagger.files.FileOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;

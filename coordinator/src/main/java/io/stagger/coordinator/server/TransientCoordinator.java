@@ -4,7 +4,7 @@ import io.stagger.client.ClientConfig;
 import io.stagger.client.StaggerClient;
 import io.stagger.coordinator.core.Coordinator;
 import io.stagger.coordinator.core.CoordinatorSettings;
-import io.stagger.coordinator.core.ReplicatedLog;
+import io.stagger.coordinator.core.term.ReplicatedLog;
 import io.stagger.coordinator.http.LocalCoordinator;
 import io.stagger.coordinator.http.Router;
 import io.stagger.coordinator.raft.RaftStatus;

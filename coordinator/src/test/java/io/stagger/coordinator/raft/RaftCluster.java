@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
 import io.stagger.coordinator.FreePorts;
-import io.stagger.coordinator.core.ReplicatedLog;
+import io.stagger.coordinator.core.term.ReplicatedLog;
 import io.stagger.transport.netty.NettyEventLoop;
 import io.stagger.transport.security.ClusterCredentials;
 import java.io.File;

@@ -2,7 +2,7 @@ package io.stagger.testing.simulator;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
-import io.stagger.coordinator.core.ReplicatedLog;
+import io.stagger.coordinator.core.term.ReplicatedLog;
 import io.stagger.simulation.SimulatedNetwork;
 import io.stagger.simulation.SimulatedProcess;
 import io.stagger.simulation.Simulator;

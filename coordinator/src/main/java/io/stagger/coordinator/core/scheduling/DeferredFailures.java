@@ -1,0 +1,124 @@
+package io.stagger.coordinator.core.scheduling;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.stagger.coordinator.core.membership.WorkerSessions;
+import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.WorkerInfo;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the failures that an attempt's absent workers may have caused, so that the stage runs again
+ * when they return. A new leader learns of such a failure by running the stage.
+ */
+public final class DeferredFailures {
+  /** Covers a long pause or a reboot, counted from when the host's last worker went down. */
+  private static final Duration HOST_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Without {@code absentHosts}, the job waits only for workers that are not yet down. */
+  private record Deferred(Failure failure, List<String> absentHosts) {}
+
+  private final WorkerTable workers;
+  private final WorkerSessions sessions;
+  private final Map<String, Deferred> deferredByJob = new HashMap<>();
+
+  public DeferredFailures(WorkerTable workers, WorkerSessions sessions) {
+    this.workers = workers;
+    this.sessions = sessions;
+  }
+
+  /** Returns false if {@code failure} of the running attempt of {@code stage} is final. */
+  boolean tryDeferFailure(JobStage stage, Failure failure, boolean needsAllHosts) {
+    // Iteration on a layout has the members of its import, however often it restarts.
+    boolean dependsOnMembers =
+        !stage.job().getAccepted()
+            && stage.hasDurableInput()
+            && (failure.getKind() == FailureKind.FAILURE_KIND_REFUSED
+                || failure.getKind() == FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE);
+    boolean isDeferred =
+        needsAllHosts
+            || (dependsOnMembers
+                && !Set.copyOf(stage.listLiveWorkers()).containsAll(workers.listSchedulable()));
+    if (isDeferred) {
+      deferredByJob.put(
+          stage.job().getId(),
+          new Deferred(
+              failure, needsAllHosts ? stage.getAssignment().getAbsentHostsList() : List.of()));
+    }
+    return isDeferred;
+  }
+
+  /** Returns the job's deferred failure if none of its absent hosts is expected to return. */
+  @Nullable Failure findExpiredFailure(String jobId) {
+    Deferred deferred = deferredByJob.get(jobId);
+    return deferred != null
+            && !deferred.absentHosts().isEmpty()
+            && listAbsentHosts(deferred).stream()
+                .allMatch(host -> !host.isEmpty() && host.stream().noneMatch(this::mayReturn))
+        ? deferred.failure()
+        : null;
+  }
+
+  /** Returns null, and forgets the job's failure, once the workers that it needs answer. */
+  @Nullable String updateWaitReason(String jobId) {
+    Deferred deferred = deferredByJob.get(jobId);
+    if (deferred != null && lacksWorkers(deferred)) {
+      return "waiting for absent workers: " + deferred.failure().getMessage();
+    }
+    deferredByJob.remove(jobId);
+    return null;
+  }
+
+  /** Returns whether the job's deferred failure becomes final only in an attempt of all workers. */
+  boolean needsAllWorkers(String jobId) {
+    Deferred deferred = deferredByJob.get(jobId);
+    return deferred != null && deferred.absentHosts().isEmpty();
+  }
+
+  boolean hasFailure(String jobId) {
+    return deferredByJob.containsKey(jobId);
+  }
+
+  void retainJobs(Collection<String> jobIds) {
+    deferredByJob.keySet().retainAll(jobIds);
+  }
+
+  /** Any one host that returns or is removed may change the outcome. */
+  private boolean lacksWorkers(Deferred deferred) {
+    return !deferred.absentHosts().isEmpty()
+        ? listAbsentHosts(deferred).stream()
+            .allMatch(host -> !host.isEmpty() && host.stream().noneMatch(this::isAvailable))
+        : !workers.listSchedulable().stream().allMatch(this::isAnswering);
+  }
+
+  private boolean isAvailable(WorkerRecord worker) {
+    return worker.getUp() && !worker.getDraining() && isAnswering(worker.getInfo());
+  }
+
+  private boolean isAnswering(WorkerInfo worker) {
+    return sessions.isResponsive(worker) && !sessions.isLate(worker, LateWorkerPolicy.MIN_SILENCE);
+  }
+
+  private boolean mayReturn(WorkerRecord worker) {
+    return !worker.getDraining()
+        && (worker.getUp() || sessions.getDowntime(worker.getInfo()).compareTo(HOST_TIMEOUT) < 0);
+  }
+
+  private List<List<WorkerRecord>> listAbsentHosts(Deferred deferred) {
+    Map<String, List<WorkerRecord>> workersByHost =
+        workers.listWorkers().stream().collect(groupingBy(worker -> worker.getInfo().getHost()));
+    return deferred.absentHosts().stream()
+        .map(host -> workersByHost.getOrDefault(host, List.of()))
+        .toList();
+  }
+}

@@ -1,0 +1,126 @@
+package io.stagger.coordinator.core.scheduling;
+
+import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.transport.grid.SlotLayout;
+import io.stagger.transport.grid.UnitPlanner;
+import io.stagger.transport.grid.UnitSlots;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.Grid;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * A grid for the next attempt of a stage, which leaves as many units as it can where they are.
+ *
+ * @param workers in slot order
+ * @param unitBlocks the block that decides each unit's placement
+ */
+record GridPlan(List<WorkerInfo> workers, Grid grid, List<BlockRef> unitBlocks) {
+  /**
+   * Plans the grid of {@code members}, which must span two failure domains.
+   *
+   * @param followsMemory whether the shares follow the workers' memory, and not their threads
+   */
+  static GridPlan planGrid(
+      BlockTable blocks, JobStage stage, Collection<WorkerInfo> members, boolean followsMemory) {
+    JobSpec spec = stage.job().getSpec();
+    boolean isGraph = spec.getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
+    List<BlockRef> unitBlocks = listUnitBlocks(stage.getSource());
+    List<List<WorkerInfo>> holders = unitBlocks.stream().map(blocks::listLiveHolders).toList();
+    SlotLayout layout =
+        SlotLayout.arrangeWorkers(
+            members.stream().sorted(WorkerTable.ATTEMPT_ORDER).toList(),
+            getGroupSize(spec, members.size()),
+            isGraph ? findMedianUnits(holders) : Map.of());
+    Map<Long, Integer> slotsByIncarnation = new HashMap<>();
+    layout
+        .workers()
+        .forEach(
+            worker -> slotsByIncarnation.put(worker.getIncarnation(), slotsByIncarnation.size()));
+    int[][] holderSlots =
+        holders.stream()
+            .map(unitHolders ->
+                unitHolders.stream()
+                    .map(holder -> slotsByIncarnation.get(holder.getIncarnation()))
+                    .filter(Objects::nonNull)
+                    .mapToInt(slot -> slot)
+                    .toArray())
+            .toArray(int[][]::new);
+    SlotLayout capacities = subtractModel(layout, stage.job().getModelBytes());
+    long memoryBytes =
+        followsMemory
+            ? capacities.workers().stream().mapToLong(WorkerInfo::getMemoryBytes).sum()
+            : stage.getSource().getEstimate().getMemoryBytes();
+    UnitSlots units =
+        new UnitPlanner(
+                capacities,
+                _ -> true,
+                unitBlocks.stream().mapToLong(BlockRef::getLength).toArray(),
+                memoryBytes)
+            .planUnits(holderSlots, /* keepsGroups= */ isGraph);
+    Grid.Builder grid = Grid.newBuilder().addAllGroupSizes(layout.groupSizes());
+    IntStream.of(units.homes()).forEach(grid::addHomeSlots);
+    IntStream.of(units.standbys()).forEach(grid::addStandbySlots);
+    return new GridPlan(layout.workers(), grid.build(), unitBlocks);
+  }
+
+  static List<BlockRef> listUnitBlocks(Manifest source) {
+    BlockRef[] unitBlocks = new BlockRef[source.getPartitionCount()];
+    Arrays.fill(unitBlocks, BlockRef.getDefaultInstance());
+    for (ManifestEntry entry : source.getEntriesList().reversed()) {
+      entry.getPartitionsList().stream()
+          .filter(unit -> unit < unitBlocks.length)
+          .forEach(unit -> unitBlocks[unit] = entry.getBlock());
+    }
+    return List.of(unitBlocks);
+  }
+
+  /** The workers reject a switch that is not a number. */
+  private static int getGroupSize(JobSpec spec, int workerCount) {
+    String size = spec.getTuningOrDefault("group-size", "");
+    return size.matches("\\d{1,4}")
+        ? Integer.parseInt(size)
+        : SlotLayout.chooseGroupSize(workerCount);
+  }
+
+  /** A worker holds the units of its group, and a few others that repair has given it. */
+  private static Map<Long, Integer> findMedianUnits(List<List<WorkerInfo>> holders) {
+    Map<Long, List<Integer>> unitsByIncarnation = new HashMap<>();
+    for (int unit = 0; unit < holders.size(); unit++) {
+      for (WorkerInfo holder : holders.get(unit)) {
+        unitsByIncarnation
+            .computeIfAbsent(holder.getIncarnation(), _ -> new ArrayList<>())
+            .add(unit);
+      }
+    }
+    Map<Long, Integer> medians = new HashMap<>();
+    unitsByIncarnation.forEach(
+        (incarnation, units) -> medians.put(incarnation, units.get(units.size() / 2)));
+    return medians;
+  }
+
+  /** Every worker holds the whole model, and only the rest of its memory is for units. */
+  private static SlotLayout subtractModel(SlotLayout layout, long modelBytes) {
+    return new SlotLayout(
+        layout.workers().stream()
+            .map(worker ->
+                worker.toBuilder()
+                    .setMemoryBytes(Math.max(1, worker.getMemoryBytes() - modelBytes))
+                    .build())
+            .toList(),
+        layout.groupSizes());
+  }
+}

@@ -1,0 +1,255 @@
+package io.stagger.coordinator.core.scheduling;
+
+import static io.stagger.coordinator.metadata.WorkerTable.computeMemoryCapacity;
+import static io.stagger.coordinator.metadata.WorkerTable.countFailureDomains;
+
+import io.stagger.coordinator.core.repair.DiskSpace;
+import io.stagger.coordinator.core.scheduling.HaltTracker.Exhaustion;
+import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.storage.BlockClient;
+import io.stagger.transport.proto.DatasetKind;
+import io.stagger.transport.proto.HaltReport;
+import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what follows a shortage of memory on a worker, so that neither a fault nor a wrong
+ * estimate fails an accepted job. A worker that cannot hold the job's model is left out. After an
+ * {@link OutOfMemoryError} (see journal/out-of-memory.md):
+ *
+ * <ol>
+ *   <li>The job is <em>isolated</em>: it restarts alone on the cluster, without reassignment.
+ *   <li>If it runs out of memory again, it is <em>suspended</em>: it waits for more memory, and
+ *       later jobs run meanwhile.
+ *   <li>It fails instead if it is not accepted, or if it is an export or a user's jar on a cluster
+ *       that has not shrunk.
+ * </ol>
+ *
+ * <p>A halt on an exhausted heap counts as such an error, once the restarted worker reports it and
+ * the stage needs a new attempt. A new leader learns these states by running the job.
+ */
+public final class OutOfMemoryPolicy {
+  private static final class JobMemory {
+    private final HaltTracker halts = new HaltTracker();
+
+    /** Null until the job is isolated, and then the last attempt that started before that. */
+    private @Nullable Long lastSharedAttemptId;
+
+    /** The members of the isolated attempt that ran out of memory, until the job resumes. */
+    private List<WorkerInfo> failedWorkers = List.of();
+
+    /** For each worker that cannot hold the model, the message with the numbers. */
+    private final Map<WorkerInfo, String> messagesByUndersizedWorker = new HashMap<>();
+
+    private boolean isSuspended;
+  }
+
+  private final Map<String, JobMemory> memoryByJob = new HashMap<>();
+
+  /** The processes that have replaced one that halted on an exhausted heap, by node id. */
+  private final Map<String, Long> successorIncarnations = new HashMap<>();
+
+  void retainJobs(Collection<String> jobIds) {
+    memoryByJob.keySet().retainAll(jobIds);
+  }
+
+  void recordRunningAttempts(JobRecord job) {
+    getMemory(job).halts.recordRunningAttempts(job);
+  }
+
+  /** Takes the report that the process {@code incarnation} repeats in every heartbeat. */
+  public void recordHalt(String nodeId, long incarnation, HaltReport report) {
+    if (!Objects.equals(successorIncarnations.put(nodeId, incarnation), incarnation)) {
+      memoryByJob.values().forEach(memory -> memory.halts.recordReport(report));
+    }
+  }
+
+  /** Returns false if a halt in {@code stage}, which would restart on {@code workers}, is final. */
+  boolean tryDeferHalts(JobStage stage, List<WorkerInfo> workers) {
+    boolean isDeferred = true;
+    for (Exhaustion halt : getMemory(stage.job()).halts.takeHalts(stage.getKind())) {
+      // The restart that delivered the report may have added memory.
+      isDeferred &=
+          tryDeferExhaustion(stage.job(), halt)
+              || computeMemoryCapacity(workers) > computeMemoryCapacity(halt.members());
+    }
+    return isDeferred;
+  }
+
+  /** Returns false if the error in the running attempt of {@code stage} is final. */
+  boolean tryDeferError(JobStage stage) {
+    recordRunningAttempts(stage.job());
+    return tryDeferExhaustion(
+        stage.job(),
+        new Exhaustion(
+            stage.getAttemptId(), stage.getAttempt().getChangesCount(), stage.listLiveWorkers()));
+  }
+
+  private boolean tryDeferExhaustion(JobRecord job, Exhaustion exhaustion) {
+    JobMemory memory = getMemory(job);
+    if (memory.lastSharedAttemptId == null) {
+      memory.lastSharedAttemptId = memory.halts.getLastAttemptId();
+    }
+    // A new attempt spreads a lost worker's partitions more evenly than its takeover did.
+    if (exhaustion.attemptId() <= memory.lastSharedAttemptId || exhaustion.epoch() > 0) {
+      return true;
+    }
+    long capacityBytes = computeMemoryCapacity(exhaustion.members());
+    boolean isBuiltIn = !job.getSpec().hasExport() && !job.getSpec().containsAttachments("jar");
+    boolean hasShrunk =
+        capacityBytes
+            < Math.max(job.getSubmitCapacityBytes(), job.getReservation().getMemoryBytes());
+    if (!job.getAccepted() || !(isBuiltIn || hasShrunk)) {
+      return false;
+    }
+    // The survivors of a halt may have failed too, which says less than the failure of all.
+    if (capacityBytes >= computeMemoryCapacity(memory.failedWorkers)) {
+      memory.failedWorkers = exhaustion.members();
+    }
+    memory.isSuspended = true;
+    return true;
+  }
+
+  /** Leaves out {@code worker}, and every worker with no more memory and no fewer threads. */
+  void excludeUndersized(JobRecord job, WorkerInfo worker, String message) {
+    getMemory(job).messagesByUndersizedWorker.put(worker, message);
+  }
+
+  boolean isIsolated(JobRecord job) {
+    return getMemory(job).lastSharedAttemptId != null;
+  }
+
+  boolean isSuspended(JobRecord job) {
+    return getMemory(job).isSuspended;
+  }
+
+  /** Returns those of {@code workers} that a new attempt of {@code stage} uses. */
+  List<WorkerInfo> selectWorkers(JobStage stage, List<WorkerInfo> workers) {
+    if (!isMovableIteration(stage)) {
+      return workers;
+    }
+    JobMemory memory = getMemory(stage.job());
+    List<WorkerInfo> eligible =
+        workers.stream().filter(worker -> findModelShortage(memory, worker) == null).toList();
+    return lacksMemory(stage, eligible) ? selectLargestCapacity(eligible) : eligible;
+  }
+
+  /** Returns null, and ends the job's suspension, once {@code workers} may have enough memory. */
+  @Nullable String updateWaitReason(JobStage stage, List<WorkerInfo> workers) {
+    JobMemory memory = getMemory(stage.job());
+    String reason = findWaitReason(memory, selectWorkers(stage, workers), workers);
+    memory.isSuspended = reason != null;
+    if (reason == null) {
+      memory.failedWorkers = List.of();
+    }
+    return reason;
+  }
+
+  /** Returns why the running {@code stage} should move to {@code workers}, or null. */
+  @Nullable String findRestartReason(JobStage stage, List<WorkerInfo> workers) {
+    // A heap that is nearly full can slow a job to a halt without ever throwing.
+    return isMovableIteration(stage)
+            && lacksMemory(stage, stage.listLiveWorkers())
+            && computeMemoryCapacity(selectWorkers(stage, workers))
+                > computeMemoryCapacity(stage.listLiveWorkers())
+        ? "the workers have more memory now"
+        : null;
+  }
+
+  /** Returns how many partitions of {@code stage} fit on each of {@code workers}; 0 means all. */
+  int computePartitionLimit(JobStage stage, List<WorkerInfo> workers) {
+    ResourceEstimate estimate = stage.getSource().getEstimate();
+    if (!isMovableIteration(stage) || estimate.getMemoryBytes() == 0) {
+      return 0;
+    }
+    int partitionCount = stage.getSource().getPartitionCount();
+    long capacityBytes = computeMemoryCapacity(workers);
+    // Only a holder can stream points from disk. Any other owner keeps them in memory.
+    boolean needsEqualShares =
+        isIsolated(stage.job())
+            && (stage.job().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH
+                || estimate.getPreferredMemoryBytes() <= capacityBytes);
+    double slackFactor = needsEqualShares ? 1 : (double) capacityBytes / estimate.getMemoryBytes();
+    return Math.max(
+        Math.ceilDiv(partitionCount, workers.size()),
+        (int) (slackFactor * partitionCount / workers.size()));
+  }
+
+  private @Nullable String findWaitReason(
+      JobMemory memory, List<WorkerInfo> selected, List<WorkerInfo> workers) {
+    if (countFailureDomains(selected) < BlockClient.DURABLE_COPY_COUNT) {
+      for (WorkerInfo worker : workers) {
+        String shortage = findModelShortage(memory, worker);
+        if (shortage != null) {
+          return "waiting for larger workers: " + shortage;
+        }
+      }
+    }
+    long capacityBytes = computeMemoryCapacity(selected);
+    long failedBytes = computeMemoryCapacity(memory.failedWorkers);
+    // A restarted process of the same size has an empty heap, and may have other JVM options,
+    // unless the halt itself caused the restart.
+    Set<WorkerInfo> failedWorkers = new HashSet<>(memory.failedWorkers);
+    return failedWorkers.isEmpty()
+            || capacityBytes > failedBytes
+            || (capacityBytes == failedBytes
+                && !selected.stream()
+                    .allMatch(worker -> failedWorkers.contains(worker) || followsHalt(worker)))
+        ? null
+        : "the job ran out of memory on the %d remaining workers, which have %s; start more workers or raise --worker-memory"
+            .formatted(failedWorkers.size(), DiskSpace.formatBytes(failedBytes));
+  }
+
+  private boolean followsHalt(WorkerInfo worker) {
+    return Objects.equals(successorIncarnations.get(worker.getNodeId()), worker.getIncarnation());
+  }
+
+  private static @Nullable String findModelShortage(JobMemory memory, WorkerInfo worker) {
+    return memory.messagesByUndersizedWorker.entrySet().stream()
+        .filter(entry ->
+            worker.getMemoryBytes() <= entry.getKey().getMemoryBytes()
+                && worker.getThreadCount() >= entry.getKey().getThreadCount())
+        .map(Map.Entry::getValue)
+        .min(String::compareTo)
+        .orElse(null);
+  }
+
+  private boolean lacksMemory(JobStage stage, List<WorkerInfo> workers) {
+    return isIsolated(stage.job())
+        || stage.getSource().getEstimate().getMemoryBytes() > computeMemoryCapacity(workers);
+  }
+
+  /** Workers get equal shares, so a small one can lower the capacity of all. */
+  private static List<WorkerInfo> selectLargestCapacity(List<WorkerInfo> workers) {
+    List<WorkerInfo> best = workers;
+    for (long minBytes :
+        workers.stream().mapToLong(WorkerInfo::getMemoryBytes).distinct().sorted().toArray()) {
+      List<WorkerInfo> larger =
+          workers.stream().filter(worker -> worker.getMemoryBytes() >= minBytes).toList();
+      if (countFailureDomains(larger) >= BlockClient.DURABLE_COPY_COUNT
+          && computeMemoryCapacity(larger) > computeMemoryCapacity(best)) {
+        best = larger;
+      }
+    }
+    return best;
+  }
+
+  /** Iteration on a layout has the members of its import, and other stages may need every host. */
+  private static boolean isMovableIteration(JobStage stage) {
+    return stage.getKind() == StageKind.STAGE_KIND_ITERATE && stage.hasDurableInput();
+  }
+
+  private JobMemory getMemory(JobRecord job) {
+    return memoryByJob.computeIfAbsent(job.getId(), _ -> new JobMemory());
+  }
+}

@@ -1,0 +1,291 @@
+package io.stagger.coordinator.core.scheduling;
+
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.coordinator.core.membership.WorkerSessions;
+import io.stagger.coordinator.core.term.Term;
+import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.coordinator.metadata.ClusterState;
+import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.metadata.JobSubmission;
+import io.stagger.coordinator.metadata.JobTable;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.RecomputeStage;
+import io.stagger.coordinator.proto.StageRecord;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.location.InputVersion;
+import io.stagger.transport.proto.Failure;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.StageKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what follows when no holder of a job's data answers. A finished stage runs again, from an
+ * input that is verified to be unchanged. The result of a complete job is computed again by a job
+ * of its own, once an export needs it. A recomputation ends if the holders return or if it fails,
+ * and the job then has its earlier data again. A new leader learns of a failure by trying again.
+ */
+final class RecomputePolicy {
+  /** Restarted workers usually return within this time, with their blocks. */
+  private static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /**
+   * What prevents a recomputation.
+   *
+   * @param isTemporary whether more workers can remove it, so that lost data does not fail the job
+   */
+  record Obstacle(String cause, boolean isTemporary) {}
+
+  private static final class Outage {
+    private final long startNanos;
+    private long updateNanos;
+    private long retryNanos;
+    private @Nullable Obstacle obstacle;
+
+    /** For an export: the job that recomputes its source. */
+    private String recomputingJobId = "";
+
+    Outage(long nowNanos) {
+      startNanos = nowNanos;
+      updateNanos = nowNanos;
+    }
+  }
+
+  private final Term term;
+  private final ClusterState state;
+  private final WorkerSessions sessions;
+  private final JobMonitor monitor;
+  private final Map<String, Outage> outagesByJob = new HashMap<>();
+
+  RecomputePolicy(Term term, WorkerSessions sessions, JobMonitor monitor) {
+    this.term = term;
+    this.sessions = sessions;
+    this.monitor = monitor;
+    state = term.getState();
+  }
+
+  void retainJobs(Collection<String> jobIds) {
+    outagesByJob.keySet().retainAll(jobIds);
+    // A job that has waited for nothing for this long has its data again.
+    long nowNanos = term.getLoop().nanoTime();
+    outagesByJob.values().removeIf(outage -> nowNanos - outage.updateNanos > RETRY_DELAY_NANOS);
+  }
+
+  /**
+   * Starts or awaits the recomputation of {@code unreadable}. Returns null, or what prevents it.
+   */
+  @Nullable Obstacle recomputeData(JobRecord job, Manifest unreadable, boolean isLost) {
+    long nowNanos = term.getLoop().nanoTime();
+    Outage outage = outagesByJob.computeIfAbsent(job.getId(), _ -> new Outage(nowNanos));
+    outage.updateNanos = nowNanos;
+    if (!outage.recomputingJobId.isEmpty()) {
+      JobRecord recomputing = state.getJobs().findJob(outage.recomputingJobId);
+      if (recomputing != null && JobTable.isActive(recomputing)) {
+        return null;
+      }
+      outage.recomputingJobId = "";
+      if (recomputing != null && recomputing.getState() == JobState.JOB_STATE_FAILED) {
+        recordFailure(job, recomputing.getFailure());
+      } else if (recomputing != null && recomputing.getState() == JobState.JOB_STATE_CANCELLED) {
+        recordObstacle(job, new Obstacle(recomputing.getId() + " was cancelled", false));
+      }
+    }
+    if (outage.obstacle != null && nowNanos - outage.retryNanos < 0) {
+      return outage.obstacle;
+    }
+    int stageIndex =
+        job.getStagesList().stream().map(StageRecord::getResult).toList().indexOf(unreadable);
+    String cause =
+        stageIndex >= 0
+            ? findStageObstacle(new JobStage(job, stageIndex))
+            : findSourceObstacle(job, unreadable);
+    if (cause != null) {
+      return new Obstacle(cause, false);
+    }
+    if (isLost || nowNanos - outage.startNanos >= GRACE_NANOS) {
+      if (stageIndex >= 0) {
+        proposeStage(new JobStage(job, stageIndex));
+      } else {
+        proposeResult(job, outage);
+      }
+    }
+    return null;
+  }
+
+  private void proposeStage(JobStage stage) {
+    String jobId = stage.job().getId();
+    term.proposeDecision(
+        "recomputing %s of %s: no holder of its result answers".formatted(stage.getKind(), jobId),
+        LogEntry.newBuilder()
+            .setRecomputeStage(
+                RecomputeStage.newBuilder().setJobId(jobId).setStageIndex(stage.index())));
+  }
+
+  private void proposeResult(JobRecord export, Outage outage) {
+    String sourceJobId = export.getSpec().getExport().getSourceJobId();
+    for (JobRecord job : state.getJobs().listActiveJobs()) {
+      if (job.getRecomputedJobId().equals(sourceJobId)) {
+        outage.recomputingJobId = job.getId();
+        return;
+      }
+    }
+    term.proposeDecision(
+        "recomputing the result of " + sourceJobId + ": no holder answers",
+        LogEntry.newBuilder().setRecomputeResult(sourceJobId),
+        reply -> outage.recomputingJobId = reply.getJobId(),
+        failure -> {
+          if (failure instanceof StaggerException refusal) {
+            recordObstacle(
+                export,
+                new Obstacle(
+                    String.valueOf(refusal.getMessage()),
+                    refusal.getCode() != ErrorCode.DATA_LOST
+                        && refusal.getCode() != ErrorCode.NOT_FOUND));
+          }
+        });
+  }
+
+  private static @Nullable String findStageObstacle(JobStage stage) {
+    JobSpec spec = stage.job().getSpec();
+    if (stage.getKind() == StageKind.STAGE_KIND_ITERATE) {
+      return null;
+    }
+    List<InputSpec> inputs = new ArrayList<>(spec.getVertexValuesMap().values());
+    if (stage.getKind() == StageKind.STAGE_KIND_IMPORT) {
+      inputs.addAll(List.of(spec.getInput(), spec.getVertexList()));
+    }
+    if (inputs.stream().anyMatch(input -> input.getUploadedFilesCount() > 0)) {
+      return "the input was uploaded, and the cluster cannot read it again";
+    }
+    return stage.getRecord().getResult().getSummary().getInputVersionsCount() == 0
+        ? "the version of the input was not recorded"
+        : null;
+  }
+
+  private @Nullable String findSourceObstacle(JobRecord job, Manifest unreadable) {
+    if (!unreadable.equals(job.getSource())) {
+      return "it was uploaded";
+    } else if (!job.getSpec().hasExport()) {
+      return "dataset '%s' must be imported again".formatted(job.getSpec().getDatasetName());
+    }
+    JobRecord source = state.getJobs().findJob(job.getSpec().getExport().getSourceJobId());
+    if (source == null
+        || source.getState() != JobState.JOB_STATE_COMPLETE
+        || !source.getLastRound().equals(unreadable)) {
+      return "it is not the retained result of a complete job";
+    }
+    JobSpec spec = source.getSpec();
+    if (source.getExportVersion() > 0) {
+      return "it was exported before, and all exports of a job have the same values";
+    } else if (!JobSubmission.listUploadedBlocks(spec).stream()
+        .allMatch(block -> state.getBlocks().isReferenced(block.getId()))) {
+      return "the job's attachments were deleted";
+    } else if (spec.hasInput()) {
+      return source.getSummary().getInputVersionsCount() == 0
+          ? "the version of the input was not recorded"
+          : null;
+    }
+    return state.listDatasets().stream()
+            .anyMatch(dataset ->
+                dataset.getName().equals(spec.getDatasetName())
+                    && dataset.getCreateMillis() <= source.getSubmitMillis())
+        ? null
+        : "dataset '%s' was deleted".formatted(spec.getDatasetName());
+  }
+
+  /**
+   * Returns the name of an input whose version in {@code manifest} differs from the required one.
+   */
+  static @Nullable String findChangedInput(JobRecord job, Manifest manifest) {
+    Map<String, String> versions = new TreeMap<>(manifest.getSummary().getInputVersionsMap());
+    if (job.getSpec().getWarmStartIsHint()) {
+      versions.remove(ReadOptions.WARM_START);
+    }
+    versions.keySet().retainAll(job.getRequiredInputVersionsMap().keySet());
+    return versions.entrySet().stream()
+        .filter(version ->
+            !InputVersion.parse(version.getValue())
+                .matchesVersion(
+                    InputVersion.parse(job.getRequiredInputVersionsOrThrow(version.getKey()))))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns false unless {@code failure} ends only a recomputation, and not {@code job}. */
+  boolean tryAbandon(JobRecord job, Failure failure) {
+    if (job.getEarlierStagesCount() == 0
+        || failure.getKind() == FailureKind.FAILURE_KIND_DEADLINE_EXCEEDED) {
+      return false;
+    }
+    recordFailure(job, failure);
+    proposeAbandonment(job, failure.getMessage());
+    return true;
+  }
+
+  private void recordFailure(JobRecord job, Failure failure) {
+    recordObstacle(
+        job,
+        new Obstacle(failure.getMessage(), failure.getKind() == FailureKind.FAILURE_KIND_REFUSED));
+  }
+
+  private void recordObstacle(JobRecord job, Obstacle obstacle) {
+    long nowNanos = term.getLoop().nanoTime();
+    Outage outage = outagesByJob.computeIfAbsent(job.getId(), _ -> new Outage(nowNanos));
+    outage.obstacle = obstacle;
+    outage.updateNanos = nowNanos;
+    outage.retryNanos = nowNanos + RETRY_DELAY_NANOS;
+  }
+
+  /** Returns whether it has ended a recomputation in {@code job}, because the holders are back. */
+  boolean tryCancel(JobRecord job) {
+    if (!job.getRecomputedJobId().isEmpty()) {
+      JobRecord original = state.getJobs().findJob(job.getRecomputedJobId());
+      if (original == null || isReadable(original.getLastRound())) {
+        term.proposeDecision(
+            "cancelling " + job.getId() + ": no result needs to be recomputed",
+            LogEntry.newBuilder()
+                .setEndJob(monitor.createEndCommand(job, JobState.JOB_STATE_CANCELLED)));
+        outagesByJob.values().removeIf(outage -> outage.recomputingJobId.equals(job.getId()));
+        return true;
+      }
+    }
+    if (job.getEarlierStagesCount() == 0) {
+      return false;
+    }
+    List<StageRecord> earlier = job.getEarlierStagesList();
+    List<StageRecord> needed = earlier.getLast().hasResult() ? List.of(earlier.getLast()) : earlier;
+    boolean hasReturned = needed.stream().allMatch(stage -> isReadable(stage.getResult()));
+    if (hasReturned) {
+      outagesByJob.remove(job.getId());
+      proposeAbandonment(job, "the holders have returned");
+    }
+    return hasReturned;
+  }
+
+  private void proposeAbandonment(JobRecord job, String reason) {
+    term.proposeDecision(
+        "ending the recomputation of %s: %s".formatted(job.getId(), reason),
+        LogEntry.newBuilder().setAbandonRecomputation(job.getId()));
+  }
+
+  private boolean isReadable(Manifest manifest) {
+    return BlockTable.listBlockIds(manifest).stream()
+        .allMatch(block ->
+            state.getBlocks().listLiveHolders(block).stream().anyMatch(sessions::isResponsive));
+  }
+}

@@ -1,0 +1,2 @@
+/** What the components of a leader share: its term, and the log. Uses only {@code metadata}. */
+package io.stagger.coordinator.core.term;
