@@ -109,7 +109,7 @@ class GridScenarioTest extends ShortageScenario {
                         .putTuning("partitions-per-worker", "" + UNIT_COUNT / WORKER_COUNT)
                         .build()))
             .getId());
-    jobId = submitJob(createStoredSpec(kMeans).putTuning("slots", "exact"));
+    jobId = submitJob(createStoredSpec(kMeans));
     simulator.runFor(Duration.ofSeconds(2));
   }
 

@@ -2,6 +2,7 @@ package io.stagger.testing.simulator;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.coordinator.proto.JobState;
@@ -9,6 +10,8 @@ import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The retries of a block write reuse the copy that an earlier try has stored. */
@@ -17,6 +20,11 @@ class WriteRetryScenarioTest extends ShortageScenario {
   void theOnlyMachineWithSpaceGetsOneCopyOfEachBlock() {
     startCluster(18, 3, LARGE_MEMORY_BYTES);
     importDataset(kMeans.createSpec());
+    // The job may copy a partition to another worker of its grid.
+    Set<String> datasetBlocks =
+        cluster.listWorkers().stream()
+            .flatMap(WriteRetryScenarioTest::streamBlockIds)
+            .collect(toSet());
     String host = cluster.listWorkers().getFirst().getHost();
     setSlowdown(1000);
     String jobId = submitJob(attachCentroids(createStoredSpec(kMeans)));
@@ -31,13 +39,19 @@ class WriteRetryScenarioTest extends ShortageScenario {
     Map<String, Long> copyCountsByBlock =
         cluster.listWorkers().stream()
             .filter(slot -> slot.getHost().equals(host))
-            .flatMap(slot -> slot.getDisk().listFiles().stream())
-            .filter(name -> name.endsWith(".block"))
-            .collect(groupingBy(name -> name.split("\\.", 2)[0], counting()));
+            .flatMap(WriteRetryScenarioTest::streamBlockIds)
+            .filter(id -> !datasetBlocks.contains(id))
+            .collect(groupingBy(id -> id, counting()));
     assertThat(getJob(jobId).getState()).isEqualTo(JobState.JOB_STATE_RUNNING);
     assertThat(copyCountsByBlock.values()).containsOnly(1L);
     fullWorkers.forEach(worker -> setFreeBytes(worker, LARGE_DISK_BYTES));
     assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
     kMeans.checkFinalResult(client.readRound(jobId, false));
+  }
+
+  private static Stream<String> streamBlockIds(WorkerSlot worker) {
+    return worker.getDisk().listFiles().stream()
+        .filter(name -> name.endsWith(".block"))
+        .map(name -> name.split("\\.", 2)[0]);
   }
 }

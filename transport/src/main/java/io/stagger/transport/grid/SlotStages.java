@@ -15,8 +15,7 @@ public final class SlotStages {
           case STAGE_KIND_IMPORT ->
               isGraph ? importsGraphInSlots(spec) : importsPointsInSlots(spec);
           case STAGE_KIND_JOIN -> importsGraphInSlots(spec);
-          case STAGE_KIND_ITERATE ->
-              isGraph ? iteratesGraphInSlots(spec) : iteratesPointsInSlots(spec);
+          case STAGE_KIND_ITERATE -> !isGraph || iteratesGraphInSlots(spec);
           case STAGE_KIND_EXPORT, STAGE_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
         };
   }
@@ -31,10 +30,6 @@ public final class SlotStages {
 
   private static boolean iteratesGraphInSlots(JobSpec spec) {
     return isSelected(spec, "fixed-point");
-  }
-
-  private static boolean iteratesPointsInSlots(JobSpec spec) {
-    return isSelected(spec, "exact");
   }
 
   /** The tuning switch {@code slots} lists the runtimes that use slots before they are defaults. */

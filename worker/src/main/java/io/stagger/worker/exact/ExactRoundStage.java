@@ -30,6 +30,10 @@ public final class ExactRoundStage extends RuntimeStage {
 
   @Override
   public void start() {
+    if (!context.getAssignment().hasGrid()) {
+      context.restartStage("an earlier release started this attempt");
+      return;
+    }
     ExactRoundAlgorithm algorithm = (ExactRoundAlgorithm) context.getAlgorithm();
     JobParameters parameters = context.getParameters();
     WorkerInfo worker = topology.getWorker(topology.getLocalWorker());

@@ -40,9 +40,7 @@ import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TuningSwitches;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -121,8 +119,7 @@ final class RoundDriver<M>
             points::getBlock,
             BlockContent.class,
             block -> block);
-    store =
-        new SliceStore<>(topology, ownership, layout, loader, points, findPeers(points, loader));
+    store = new SliceStore<>(topology, ownership, layout, loader, points);
     IntPredicate needsBackups = reassigns ? detector::isSuspected : _ -> false;
     scheduler =
         new SliceScheduler<>(
@@ -148,7 +145,8 @@ final class RoundDriver<M>
             router.getGroupFanout(),
             new ThreadedLoop(executor.getThreadCount()),
             this);
-    partWriter = new PartWriter<>(job, models, executor, services.checkpointer(), channel);
+    partWriter =
+        new PartWriter<>(job, topology, models, executor, services.checkpointer(), channel);
     modelWriter =
         new ModelWriter<>(
             topology.getLocalWorker(),
@@ -162,37 +160,8 @@ final class RoundDriver<M>
     result = new ResultCommitter<>(loop, modelWriter, context);
   }
 
-  private Map<Integer, Integer> findPeers(PointLayout points, PartitionLoader<?> loader) {
-    Placement placement = topology.getPlacement();
-    int self = topology.getLocalWorker();
-    Map<Integer, Integer> peers = new TreeMap<>();
-    if (!context.getAssignment().hasGrid()) {
-      context
-          .getBlocks()
-          .streamAssignedPartitions(points::getBlock)
-          .forEach(partition ->
-              peers.put(
-                  partition,
-                  IntStream.of(loader.listHolders(partition))
-                      .filter(holder -> holder != self)
-                      .findFirst()
-                      .orElse(self)));
-      return peers;
-    }
-    for (int partition = 0; partition < placement.getPartitionCount(); partition++) {
-      if (placement.getHomeSlot(partition) == self) {
-        peers.put(partition, placement.getStandbySlot(partition));
-      } else if (placement.getStandbySlot(partition) == self) {
-        peers.put(partition, placement.getHomeSlot(partition));
-      }
-    }
-    return peers;
-  }
-
   void start() {
-    if (context.getAssignment().hasGrid()) {
-      store.fetchPartitions(context.getBlocks(), this::onProgress);
-    }
+    store.fetchPartitions(context.getBlocks(), this::onProgress);
     startRound(state);
     stealer.start(this::onProgress);
     messenger.setReceiver(Envelope.Channel.EXCHANGE, ExactMessage.parser(), this::onMessage);

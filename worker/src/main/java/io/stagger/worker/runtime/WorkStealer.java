@@ -351,6 +351,10 @@ public final class WorkStealer {
     workload.releaseUnits(
         units,
         states -> {
+          if (!thief.equals(peers.get(thief.worker))) {
+            // The thief is lost and its units have returned. Its slot may have another worker.
+            return;
+          }
           IntStream.range(0, units.length)
               .forEach(index ->
                   grant.getUnitsBuilder(index).setStateBytes(states.get(index).remaining()));

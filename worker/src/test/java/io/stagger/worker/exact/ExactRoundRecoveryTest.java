@@ -10,12 +10,15 @@ import io.stagger.worker.exact.proto.ExactMessage.BodyCase;
 import io.stagger.worker.node.StageHarness;
 import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.runtime.proto.StealMessage;
+import io.stagger.worker.stage.Placement;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -251,14 +254,18 @@ class ExactRoundRecoveryTest {
     harness.getNetwork().setDelay(Duration.ZERO, Duration.ofMillis(random.nextInt(1, 10)));
     harness.getNetwork().setLossProbability(random.nextInt(4) > 0 ? 0 : 0.01);
     scenario.startAttempt();
-    // Workers that are four apart share no partition.
+    BitSet victims = new BitSet();
     int nextVictim = random.nextInt(workerCount);
     int remainingKillCount = Math.max(1, workerCount / 4);
     for (int round : random.ints(10, 0, 13).sorted().toArray()) {
       scenario.runUntilRound(round);
       harness.getSimulator().runFor(Duration.ofMillis(random.nextInt(60)));
       if (remainingKillCount > 0 && random.nextInt(5) == 0 && !harness.isFinished()) {
+        while (sharesUnitWithAny(harness.getPlacement(), nextVictim % workerCount, victims)) {
+          nextVictim++;
+        }
         int victim = nextVictim % workerCount;
+        victims.set(victim);
         nextVictim += 4;
         remainingKillCount--;
         harness.getProcess(victim).kill();
@@ -268,6 +275,15 @@ class ExactRoundRecoveryTest {
       }
     }
     scenario.finishAndVerify();
+  }
+
+  /** The loss of both slots of a unit ends the attempt. */
+  private static boolean sharesUnitWithAny(Placement placement, int slot, BitSet others) {
+    return IntStream.range(0, placement.getPartitionCount())
+        .anyMatch(unit ->
+            (placement.getHomeSlot(unit) == slot && others.get(placement.getStandbySlot(unit)))
+                || (placement.getStandbySlot(unit) == slot
+                    && others.get(placement.getHomeSlot(unit))));
   }
 
   static void injectTemporaryFault(StageHarness harness, RandomGenerator random, int workerCount) {

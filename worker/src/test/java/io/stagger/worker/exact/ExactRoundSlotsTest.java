@@ -8,6 +8,7 @@ import io.stagger.worker.exact.proto.CatchUpMessage;
 import io.stagger.worker.node.StageHarness;
 import io.stagger.worker.stage.Placement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -88,6 +89,27 @@ class ExactRoundSlotsTest {
     assertThat(scenario.getNewestRound()).isLessThanOrEqualTo(7);
     scenario.finishAndVerify();
     assertThat(scenario.taskCounts).doesNotContainKey("rebuild");
+  }
+
+  @Test
+  void joinerGetsNoGrantThatWasMeantForItsPredecessor() {
+    ExactScenario scenario = startScenario(5, 4, 14);
+    List<Integer> thieves = new ArrayList<>();
+    scenario.runUntilRound(4);
+    scenario.harness.getProcess(SLOT).setSlowdown(2);
+    scenario.setDeliveryFilter(delivery -> {
+      if (thieves.isEmpty() && delivery.receiver() == SLOT && delivery.steal().hasRequest()) {
+        thieves.add(delivery.sender());
+        // The grant waits for the encoding of its states.
+        scenario.harness.getProcess(SLOT).setSlowdown(200);
+      }
+      return true;
+    });
+    scenario.harness.runUntil(() -> !thieves.isEmpty());
+    scenario.harness.killWorker(thieves.getFirst());
+    scenario.harness.bindWorker(thieves.getFirst());
+    scenario.harness.getProcess(SLOT).setSlowdown(1);
+    scenario.finishAndVerify();
   }
 
   @Test

@@ -102,6 +102,7 @@ final class ExactScenario {
   ExactScenario(StageHarness harness, int workerCount, int partitionsPerWorker, HashChainJob job) {
     this.harness = harness;
     this.job = job;
+    harness.useGrid((int) Math.ceil(Math.sqrt(workerCount)));
     RandomGenerator random = harness.getSimulator().createRandom();
     dataset = storeDataset(random, workerCount, partitionsPerWorker);
     rowCount = PointLayout.of(dataset).getDataset().pointCount();
@@ -113,6 +114,7 @@ final class ExactScenario {
           switch (name) {
             case "map" -> 3_000;
             case "rebuild" -> rebuildMicros;
+
             case "restore" -> sendsWholeCache ? WHOLE_CACHE_RESTORE_MICROS : rebuildMicros;
             default -> 500;
           };

@@ -12,6 +12,7 @@ import io.stagger.worker.runtime.Channel;
 import io.stagger.worker.runtime.Checkpointer;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.TaskExecutor.Priority;
+import io.stagger.worker.runtime.Topology;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +23,10 @@ import java.util.function.Consumer;
  * a {@link PartGroup} here.
  */
 public final class PartWriter<M> {
-  private record PendingRequest(int sender, WriteRequest request) {}
+  private record PendingRequest(WriteRequest request, Consumer<WriteReply.Builder> onReply) {}
 
   private final ShardedRoundJob<M> job;
+  private final Topology topology;
   private final ModelSequence<M> models;
   private final TaskExecutor executor;
   private final Checkpointer checkpointer;
@@ -35,11 +37,13 @@ public final class PartWriter<M> {
 
   public PartWriter(
       ShardedRoundJob<M> job,
+      Topology topology,
       ModelSequence<M> models,
       TaskExecutor executor,
       Checkpointer checkpointer,
       Channel<ExactMessage.Builder> channel) {
     this.job = job;
+    this.topology = topology;
     this.models = models;
     this.executor = executor;
     this.checkpointer = checkpointer;
@@ -47,33 +51,43 @@ public final class PartWriter<M> {
   }
 
   public void onRequest(int sender, WriteRequest request) {
-    M model = models.findModel(request.getRound());
-    WriteReply.Builder reply = WriteReply.newBuilder().setId(request.getId());
-    if (model != null) {
-      writeParts(
-          request.getRound(),
-          model,
-          request.getPartsList(),
-          parts ->
-              channel.send(
-                  sender, ExactMessage.newBuilder().setWriteReply(reply.addAllParts(parts))));
-    } else if (request.getRound() == models.getRound() + 1) {
-      pendingRequests.add(new PendingRequest(sender, request));
-    } else {
-      channel.send(sender, ExactMessage.newBuilder().setWriteReply(reply));
-    }
+    int bindingEpoch = topology.getPlacement().getBindingEpoch(sender);
+    serveRequest(
+        request,
+        reply -> {
+          // The next worker in the sender's slot uses the same request ids.
+          if (topology.getPlacement().getBindingEpoch(sender) == bindingEpoch) {
+            channel.send(
+                sender, ExactMessage.newBuilder().setWriteReply(reply.setId(request.getId())));
+          }
+        });
   }
 
   /** Called after each new model. */
   public void retryRequests() {
     List<PendingRequest> requests = List.copyOf(pendingRequests);
     pendingRequests.clear();
-    requests.forEach(pending -> onRequest(pending.sender(), pending.request()));
+    requests.forEach(pending -> serveRequest(pending.request(), pending.onReply()));
   }
 
   /** Writes the parts {@code indexes} of {@code model} one at a time, which bounds their memory. */
   void writeParts(int round, M model, List<Integer> indexes, Consumer<List<StoredPart>> onDurable) {
     new Write(round, model, indexes, onDurable).writeNextPart();
+  }
+
+  private void serveRequest(WriteRequest request, Consumer<WriteReply.Builder> onReply) {
+    M model = models.findModel(request.getRound());
+    if (model != null) {
+      writeParts(
+          request.getRound(),
+          model,
+          request.getPartsList(),
+          parts -> onReply.accept(WriteReply.newBuilder().addAllParts(parts)));
+    } else if (request.getRound() == models.getRound() + 1) {
+      pendingRequests.add(new PendingRequest(request, onReply));
+    } else {
+      onReply.accept(WriteReply.newBuilder());
+    }
   }
 
   private final class Write {

@@ -6,6 +6,7 @@ import io.stagger.worker.pointimport.PointLayout;
 import io.stagger.worker.runtime.OwnershipTable;
 import io.stagger.worker.runtime.PartitionLoader;
 import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.StageBlocks;
 import java.util.BitSet;
 import java.util.Collection;
@@ -35,7 +36,7 @@ public final class SliceStore<M> {
   private final Map<Integer, Slice<M>> slices = new TreeMap<>();
 
   /** The other slot of each partition that is assigned to this worker's slot. */
-  private final Map<Integer, Integer> peersByPartition;
+  private final Map<Integer, Integer> peersByPartition = new TreeMap<>();
 
   /** The partitions that are being copied to this worker's disk. */
   private final BitSet incomingPartitions = new BitSet();
@@ -50,14 +51,20 @@ public final class SliceStore<M> {
       OwnershipTable ownership,
       SliceLayout layout,
       PartitionLoader<BlockContent> loader,
-      PointLayout points,
-      Map<Integer, Integer> peersByPartition) {
+      PointLayout points) {
     this.topology = topology;
     this.ownership = ownership;
     this.layout = layout;
     this.loader = loader;
     this.points = points;
-    this.peersByPartition = peersByPartition;
+    Placement placement = topology.getPlacement();
+    for (int partition = 0; partition < layout.partitionCount(); partition++) {
+      if (placement.getHomeSlot(partition) == topology.getLocalWorker()) {
+        peersByPartition.put(partition, placement.getStandbySlot(partition));
+      } else if (placement.getStandbySlot(partition) == topology.getLocalWorker()) {
+        peersByPartition.put(partition, placement.getHomeSlot(partition));
+      }
+    }
     addHomePartitions();
   }
 
@@ -88,7 +95,7 @@ public final class SliceStore<M> {
         .forEach(this::addPartition);
   }
 
-  /** Adds replicas that have arrived. Hedged writes and repairs put some outside the layout. */
+  /** Adds replicas that have arrived. Hedged writes and repairs put some outside the grid. */
   public void discoverReplicas() {
     for (int partition : peersByPartition.keySet()) {
       addPartitionIfLocal(partition);
