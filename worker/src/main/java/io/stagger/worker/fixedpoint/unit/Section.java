@@ -27,7 +27,16 @@ public final class Section extends Payload {
   }
 
   public boolean isTotals() {
-    return SectionCodec.readKind(getBytes()) == SectionCodec.TOTALS;
+    return isCompact() || SectionCodec.readKind(getBytes()) == SectionCodec.TOTALS;
+  }
+
+  boolean isCompact() {
+    return SectionCodec.readKind(getBytes()) == SectionCodec.COMPACT_TOTALS;
+  }
+
+  /** Returns a bound on the L1 error that the encodings of these totals have caused. */
+  double getError() {
+    return isCompact() ? SectionCodec.readNorm(getBytes()) : 0;
   }
 
   /** Returns whether the section has changes of slow vertices, which a sparse task takes. */
@@ -35,7 +44,7 @@ public final class Section extends Payload {
     return SectionCodec.readKind(getBytes()) == SectionCodec.URGENT_CHANGES;
   }
 
-  /** Returns about the L1 norm of changes, or about the count of other values. */
+  /** Returns about the L1 norm of changes, or about the count of minima. */
   public double getChange() {
     return SectionCodec.readNorm(getBytes());
   }

@@ -1,8 +1,5 @@
 package io.stagger.worker.fixedpoint.unit;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * float64 norm, and a varint for its entry count. The positions follow: nothing if the section is
  * dense, a bitmap up to the last entry, or varint gaps. Minima and totals are float64. Changes come
  * in blocks of 16: a byte for the block's binary exponent below the norm's, then int8 mantissas.
+ * Compact totals have {@link FloatFormat#COMPACT} values, and their norm bounds their L1 error.
  */
 final class SectionCodec {
   static final int CHANGES = 0;
   static final int MINIMA = 1;
   static final int TOTALS = 2;
   static final int URGENT_CHANGES = 3;
+  static final int COMPACT_TOTALS = 4;
 
   private static final int DENSE = 0;
   private static final int BITMAP = 1;
@@ -33,9 +32,6 @@ final class SectionCodec {
 
   /** Adding it rounds a small number to an integer, which is then in the lowest bits. */
   private static final double ROUNDING_CONSTANT = 0x1.8p52;
-
-  private static final VarHandle FLOAT64 =
-      MethodHandles.byteArrayViewVarHandle(double[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** A load is faster than the conversion instruction, which has a false dependency. */
   private static final double[] BYTE_VALUES = new double[256];
@@ -91,6 +87,11 @@ final class SectionCodec {
    * replaced by their rounding remainders.
    */
   Section encodeSection(TargetList list, int kind, int count) {
+    return encodeSection(list, kind, count, 0);
+  }
+
+  /** {@code inputError} bounds the L1 error that compact totals already have. */
+  Section encodeSection(TargetList list, int kind, int count, double inputError) {
     int[] addresses = positions;
     if (list.getSource() == Section.EXPLICIT) {
       int[] targets = list.decodeTargets();
@@ -106,11 +107,9 @@ final class SectionCodec {
     if (bytes.length < maxBytes) {
       bytes = new byte[maxBytes];
     }
-    long normBits = Double.doubleToRawLongBits(isQuantized(kind) ? sumMagnitudes(count) : count);
     ByteCursor output = new ByteCursor(bytes);
     bytes[0] = (byte) (kind << 2 | encoding);
-    bytes[1] = (byte) (normBits >>> 56);
-    bytes[2] = (byte) (normBits >>> 48);
+    writeNorm(bytes, Double.doubleToRawLongBits(isQuantized(kind) ? sumMagnitudes(count) : count));
     output.skipBytes(FIXED_HEADER_BYTES);
     output.writeVarint(count);
     if (encoding == BITMAP) {
@@ -121,7 +120,7 @@ final class SectionCodec {
     int end =
         isQuantized(kind)
             ? writeChanges(count, output.getOffset())
-            : writeValues(count, output.getOffset());
+            : writeValues(kind, count, output.getOffset(), inputError);
     return new Section(list.getUnit(), list.getSource(), Arrays.copyOf(bytes, end));
   }
 
@@ -140,11 +139,22 @@ final class SectionCodec {
     }
   }
 
-  private int writeValues(int count, int offset) {
-    for (int entry = 0; entry < count; entry++) {
-      FLOAT64.set(bytes, offset + Double.BYTES * entry, values[entry]);
+  private static void writeNorm(byte[] section, long normBits) {
+    section[1] = (byte) (normBits >>> 56);
+    section[2] = (byte) (normBits >>> 48);
+  }
+
+  private static FloatFormat getFormat(int kind) {
+    return kind == COMPACT_TOTALS ? FloatFormat.COMPACT : FloatFormat.EXACT;
+  }
+
+  private int writeValues(int kind, int count, int offset, double inputError) {
+    double error = inputError + getFormat(kind).writeValues(values, count, bytes, offset);
+    if (kind == COMPACT_TOTALS) {
+      // The factor covers the rounding of that sum, and the addend rounds its upper 16 bits up.
+      writeNorm(bytes, Double.doubleToRawLongBits(error * 1.001) + (1L << 48) - 1);
     }
-    return offset + Double.BYTES * count;
+    return offset + getFormat(kind).getByteCount() * count;
   }
 
   /** Returns the biased exponent that no block exceeds, given the margin of a mantissa. */
@@ -197,9 +207,7 @@ final class SectionCodec {
     if (isQuantized(readKind(input))) {
       readChanges(input, offset, count);
     } else {
-      for (int entry = 0; entry < count; entry++) {
-        values[entry] = (double) FLOAT64.get(input, offset + Double.BYTES * entry);
-      }
+      getFormat(readKind(input)).readValues(input, offset, values, count);
     }
     return count;
   }

@@ -16,7 +16,7 @@ public final class TotalsOutbox {
   private final SourceIndex index;
   private final NavigableMap<Integer, UnitRows> rowsByUnit = new ConcurrentSkipListMap<>();
 
-  private record UnitRows(SourceIndex.Rows layout, double[] values) {}
+  private record UnitRows(SourceIndex.Rows layout, double[] values, FloatFormat format) {}
 
   TotalsOutbox(UnitJob job, SourceIndex index) {
     this.job = job;
@@ -24,14 +24,15 @@ public final class TotalsOutbox {
   }
 
   /** Replaces any earlier rows of {@code unit}, so that a repeated task counts once. */
-  void setRows(int unit, double[] values) {
-    rowsByUnit.put(unit, new UnitRows(index.getRows(unit), values));
+  void setRows(int unit, double[] values, FloatFormat format) {
+    rowsByUnit.put(unit, new UnitRows(index.getRows(unit), values, format));
   }
 
   /** Returns the totals of the published units for {@code destinationUnits}, unless empty. */
   public List<Section> listSections(int[] destinationUnits) {
     List<UnitRows> published = List.copyOf(rowsByUnit.values());
     List<Section> sections = new ArrayList<>();
+    boolean isCompact = published.stream().allMatch(rows -> rows.format == FloatFormat.COMPACT);
     double[] totals = new double[0];
     for (int unit : destinationUnits) {
       int stripe = index.findStripe(unit);
@@ -45,7 +46,7 @@ public final class TotalsOutbox {
       for (UnitRows rows : published) {
         combineRows(rows, stripe, start, length, totals);
       }
-      encodeTotals(job, totals, index.listTargets(unit), sections);
+      encodeTotals(job, totals, index.listTargets(unit), isCompact, 0, sections);
     }
     return sections;
   }
@@ -61,7 +62,13 @@ public final class TotalsOutbox {
   }
 
   /** Adds a section of those {@code totals} of a list that are not the identity, if any. */
-  static void encodeTotals(UnitJob job, double[] totals, TargetList list, List<Section> sections) {
+  static void encodeTotals(
+      UnitJob job,
+      double[] totals,
+      TargetList list,
+      boolean isCompact,
+      double inputError,
+      List<Section> sections) {
     int length = list.getTargetCount();
     SectionCodec codec = SectionCodec.getThreadInstance();
     codec.reserveEntries(length);
@@ -74,8 +81,10 @@ public final class TotalsOutbox {
       values[count] = totals[position];
       count += Double.doubleToRawLongBits(totals[position]) == identityBits ? 0 : 1;
     }
-    if (count > 0) {
-      sections.add(codec.encodeSection(list, SectionCodec.TOTALS, count));
+    // Even if all inputs have cancelled out, their error must reach the certificate.
+    if (count > 0 || inputError != 0) {
+      int kind = isCompact ? SectionCodec.COMPACT_TOTALS : SectionCodec.TOTALS;
+      sections.add(codec.encodeSection(list, kind, Math.max(1, count), inputError));
     }
   }
 }

@@ -5,8 +5,6 @@ import io.stagger.api.result.ResultPart;
 import io.stagger.api.result.ResultValues;
 import io.stagger.worker.dataset.GraphBlock;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.DoubleBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +34,8 @@ public final class Unit {
   /** A slow vertex is pushed at this multiple of the mean residual for its size. */
   private static final double MIN_PUSH_RATIO = 2;
 
+  private static final int STATE_HEADER_BYTES = 17;
+
   private final UnitJob job;
   private final GraphBlock block;
   private final VertexProgram program;
@@ -56,6 +56,7 @@ public final class Unit {
   private SlowSubgraph slowSubgraph;
   private @Nullable SourceIndex lastIndex;
   private int denseTaskCount;
+  private boolean hasPublishedTotals;
 
   /** The part of {@link #remainingChange} that is not in {@link #slowSubgraph}. */
   private double sweepChange;
@@ -159,6 +160,16 @@ public final class Unit {
       state = new VertexState(job, block, program, getValues());
     }
     return state;
+  }
+
+  /**
+   * Only the first global round and the moves before it round their values. Frozen values move
+   * exactly, and a job that has missed its tolerance once may need every bit.
+   */
+  private FloatFormat selectFormat() {
+    return job.allowsCompactValues() && !hasPublishedTotals
+        ? FloatFormat.COMPACT
+        : FloatFormat.EXACT;
   }
 
   private UnitTotals createTotals(double residual) {
@@ -349,7 +360,8 @@ public final class Unit {
             (firstRow, rowValues, count) -> System.arraycopy(rowValues, 0, rows, firstRow, count));
     depth = Math.max(farDepth, vertices.computeNearDepth());
     lastWork = getDenseWork() / PASSES_PER_TASK;
-    outbox.setRows(getIndex(), rows);
+    outbox.setRows(getIndex(), rows, selectFormat());
+    hasPublishedTotals = true;
     return createTotals(0);
   }
 
@@ -370,7 +382,8 @@ public final class Unit {
     nextValues = job.getJob().getFixedRoundCount() > 0 ? updated : null;
     resetChange(residual);
     lastWork = getDenseWork() / PASSES_PER_TASK;
-    return createTotals(residual);
+    // Only a linear job has compact totals, and its update passes their error on unchanged.
+    return createTotals(residual + totals.stream().mapToDouble(Section::getError).sum());
   }
 
   /**
@@ -426,25 +439,36 @@ public final class Unit {
   /** Applies the queued sections, and encodes all that a move sends. */
   public ByteBuffer encodeState() {
     applySections();
-    ByteBuffer output =
-        ByteBuffer.allocate(Math.multiplyExact(Double.BYTES, 2 * getVertexCount() + 3))
-            .order(ByteOrder.LITTLE_ENDIAN);
-    DoubleBuffer numbers = output.asDoubleBuffer();
-    numbers.put(remainingChange).put(depth).put(denseTaskCount);
-    numbers.put(getValues()).put(getState().getInbound());
-    return output;
+    FloatFormat format = selectFormat();
+    int count = getVertexCount();
+    int columnBytes = Math.multiplyExact(count, format.getByteCount());
+    byte[] output = new byte[Math.addExact(STATE_HEADER_BYTES + columnBytes, columnBytes)];
+    ByteBuffer.wrap(output)
+        .putDouble(remainingChange)
+        .putInt(depth)
+        .putInt(denseTaskCount)
+        .put((byte) (hasPublishedTotals ? 1 : 0));
+    format.writeValues(getValues(), count, output, STATE_HEADER_BYTES);
+    format.writeValues(getState().getInbound(), count, output, STATE_HEADER_BYTES + columnBytes);
+    return ByteBuffer.wrap(output);
   }
 
   /** Continues from another holder's {@link #encodeState} of this epoch. Queued sections stay. */
   public void decodeState(ByteBuffer encoded) {
-    DoubleBuffer input = encoded.duplicate().order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer();
-    remainingChange = input.get();
-    depth = (int) input.get();
-    denseTaskCount = (int) input.get();
-    double[] newValues = new double[getVertexCount()];
-    input.get(newValues);
+    byte[] input = new byte[encoded.remaining()];
+    encoded.duplicate().get(input);
+    ByteBuffer header = ByteBuffer.wrap(input);
+    remainingChange = header.getDouble();
+    depth = header.getInt();
+    denseTaskCount = header.getInt();
+    hasPublishedTotals = header.get() != 0;
+    FloatFormat format = selectFormat();
+    int count = getVertexCount();
+    double[] newValues = new double[count];
+    format.readValues(input, STATE_HEADER_BYTES, newValues, count);
     setValues(newValues);
-    input.get(getState().getInbound());
+    int inboundOffset = STATE_HEADER_BYTES + count * format.getByteCount();
+    format.readValues(input, inboundOffset, getState().getInbound(), count);
   }
 
   /** Checks and converts a copy of the values, for a checkpoint. Thread-safe. */

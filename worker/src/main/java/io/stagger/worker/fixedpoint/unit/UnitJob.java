@@ -36,6 +36,9 @@ public final class UnitJob {
    */
   private static final double WITHHELD_SHARE = 0.25;
 
+  /** For values that sum to 1, the compact format then takes a few percent of the tolerance. */
+  private static final double MIN_COMPACT_TOLERANCE = 2e-7;
+
   private final FixedPointJob job;
   private final StoredGraphMetadata graph;
   private final ExchangeMode mode;
@@ -99,6 +102,11 @@ public final class UnitJob {
     return Double.isFinite(residual)
         ? residual / Unit.computeDenseWork(graph.getVertexCount(), graph.edgeCount())
         : 0;
+  }
+
+  /** Returns whether the error of {@link FloatFormat#COMPACT} is probably negligible. */
+  boolean allowsCompactValues() {
+    return mode == ExchangeMode.CHANGES && job.getTolerance() >= MIN_COMPACT_TOLERANCE;
   }
 
   /** Returns the magnitude up to which a change is withheld at the global {@code residual}. */

@@ -91,6 +91,26 @@ class SectionCodecTest {
   }
 
   @Test
+  void compactTotalsBoundTheirError() {
+    SplittableRandom random = new SplittableRandom(2);
+    for (int trial = 0; trial < 200; trial++) {
+      int[] positions = drawPositions(random, Math.pow(random.nextDouble(1.2), 8));
+      double[] totals = random.doubles(positions.length, -1, 1).map(x -> 1e-200 / x).toArray();
+
+      Section section = encodeSection(0, SectionCodec.COMPACT_TOTALS, positions, totals);
+      int count = codec.decodeEntries(section, null);
+
+      assertThat(Arrays.copyOf(codec.getPositions(), count)).isEqualTo(positions);
+      double error =
+          IntStream.range(0, count)
+              .mapToDouble(i -> Math.abs(codec.getValues()[i] - totals[i]))
+              .sum();
+      assertThat(section.getError()).isBetween(error, 1.07 * error);
+      assertThat(error).isLessThanOrEqualTo(0x1p-29 * Arrays.stream(totals).map(Math::abs).sum());
+    }
+  }
+
+  @Test
   void rejectsATruncatedFrame() {
     Section section = encodeSection(0, SectionCodec.MINIMA, new int[] {1}, new double[] {2});
     ByteBuffer frame = Section.encodeFrame(List.of(section));

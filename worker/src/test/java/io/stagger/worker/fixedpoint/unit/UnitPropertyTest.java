@@ -1,6 +1,7 @@
 package io.stagger.worker.fixedpoint.unit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.stagger.algorithms.graph.BreadthFirstSearch;
 import io.stagger.algorithms.graph.ConnectedComponents;
@@ -94,6 +95,21 @@ class UnitPropertyTest {
     grid.lossProbability = 0.05;
 
     assertCertifiesRanks(grid, edges);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void residualOfCompactTotalsIsAtLeastTheExactOne(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    UnitGrid grid = new UnitGrid(random, generateGraph(random, false), new PageRank(), Map.of());
+    grid.moveProbability = 0;
+
+    double compactResidual = grid.runGlobalRound().residual();
+    grid.moveProbability = 0.5;
+    double exactResidual = grid.runGlobalRound().residual();
+
+    assertThat(compactResidual).isBetween(exactResidual - 1e-15, exactResidual + 1e-8);
+    assertThat(grid.runGlobalRound().residual()).isCloseTo(exactResidual, within(1e-14));
   }
 
   @ParameterizedTest
