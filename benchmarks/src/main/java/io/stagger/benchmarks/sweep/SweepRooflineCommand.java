@@ -3,12 +3,13 @@ package io.stagger.benchmarks.sweep;
 import io.stagger.algorithms.graph.PageRank;
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
-import io.stagger.api.fixedpoint.GraphSummary;
-import io.stagger.api.graph.GraphPartition;
 import io.stagger.cli.console.ExitCodes;
 import io.stagger.generator.graph.GraphShape;
-import io.stagger.worker.fixedpoint.kernel.ActivePartition;
-import io.stagger.worker.fixedpoint.kernel.Kernel;
+import io.stagger.worker.fixedpoint.unit.Outbox;
+import io.stagger.worker.fixedpoint.unit.SourceIndex;
+import io.stagger.worker.fixedpoint.unit.Unit;
+import io.stagger.worker.fixedpoint.unit.UnitJob;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,14 +28,17 @@ import picocli.CommandLine.Option;
 /** {@code benchmark sweep}. */
 @Command(
     name = "sweep",
-    description = "Time PageRank sweeps and a sequential read of memory alternately on all cores.")
+    description = "Time PageRank tasks and a sequential read of memory alternately on all cores.")
 public final class SweepRooflineCommand implements Callable<Integer> {
-  private static final int PARTITIONS_PER_THREAD = 16;
+  private static final int UNITS_PER_THREAD = 16;
   private static final int WARMUP_PASS_COUNT = 10;
   private static final int PASS_COUNT = 31;
 
-  /** The row offset, the value, its mapped form and PageRank's own state. */
-  private static final int BYTES_PER_VERTEX = Integer.BYTES + 3 * Double.BYTES;
+  /** The value, its inbound sum, its contribution and PageRank's own state. */
+  private static final int BYTES_PER_VERTEX = 4 * Double.BYTES;
+
+  /** The total, dangling and teleport rank. */
+  private static final double[] AGGREGATES = {1, 0.2, 1};
 
   @Option(names = "--graph-shape", description = "web, sparse or random. Default: web.")
   GraphShape shape = GraphShape.WEB;
@@ -45,13 +49,13 @@ public final class SweepRooflineCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Default: 1.")
   long seed = 1;
 
-  /** One thread's partitions, and as many bytes for the sequential read as a sweep touches. */
-  private record Share(
-      List<ActivePartition> partitions, double[] inbound, long localEdgeCount, long[] memory) {
-    long sweepPartitions() {
+  /** One thread's units, and as many bytes for the sequential read as their blocks and vertices. */
+  private record Share(List<Unit> units, Outbox outbox, long edgeCount, long[] memory) {
+    /** Runs a dense task on each unit: two sweeps, and one pass that publishes its changes. */
+    long runTasks() {
       return (long)
-          partitions.stream()
-              .mapToDouble(partition -> partition.sweepVertices(inbound, true))
+          units.stream()
+              .mapToDouble(unit -> unit.runTask(AGGREGATES, 0, List.of(outbox), outbox).residual())
               .sum();
     }
 
@@ -69,38 +73,31 @@ public final class SweepRooflineCommand implements Callable<Integer> {
           "--graph-shape must be web, sparse or random, and --edges-per-core at least 1000000");
     }
     int threadCount = Runtime.getRuntime().availableProcessors();
-    GeneratedPartitions graph =
-        new GeneratedPartitions(
-            shape,
-            threadCount * PARTITIONS_PER_THREAD,
-            edgesPerThread / PARTITIONS_PER_THREAD,
-            seed);
-    Kernel kernel =
-        Kernel.create(
-            new PageRank()
-                .createJob(
-                    new JobParameters(Map.of(), Map.of()),
-                    new GraphSummary(graph.getMetadata(), Map.of())));
+    GeneratedUnits graph =
+        new GeneratedUnits(
+            shape, threadCount * UNITS_PER_THREAD, edgesPerThread / UNITS_PER_THREAD, seed);
+    UnitJob job =
+        UnitJob.create(
+            new PageRank(), new JobParameters(Map.of(), Map.of()), graph.getMetadata(), Map.of());
     List<Share> shares =
         IntStream.range(0, threadCount)
             .parallel()
-            .mapToObj(thread -> createShare(graph, kernel, thread))
+            .mapToObj(thread -> createShare(graph, job, thread))
             .toList();
     double[] sweepRates = new double[PASS_COUNT];
     double[] readRates = new double[PASS_COUNT];
     try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
       for (int pass = -WARMUP_PASS_COUNT; pass < PASS_COUNT; pass++) {
-        sweepRates[Math.max(0, pass)] = measureRate(threads, shares, Share::sweepPartitions);
+        sweepRates[Math.max(0, pass)] = measureRate(threads, shares, Share::runTasks);
         readRates[Math.max(0, pass)] = measureRate(threads, shares, Share::readMemory);
       }
     }
     double bytesPerEdge =
-        (double) countBytes(shares)
-            / (double) shares.stream().mapToLong(Share::localEdgeCount).sum();
-    double sweepRate = printRates("sweep", sweepRates);
+        (double) countBytes(shares) / (double) shares.stream().mapToLong(Share::edgeCount).sum();
+    double sweepRate = printRates("dense task", sweepRates);
     double readRate = printRates("sequential read", readRates);
     System.out.printf(
-        "%d threads, %d MB, %.2f distinct bytes and %.2f core-ns for each local edge%n",
+        "%d threads, %d MB, %.2f distinct bytes and %.2f core-ns for each edge%n",
         threadCount,
         countBytes(shares) / 1_000_000,
         bytesPerEdge,
@@ -109,24 +106,18 @@ public final class SweepRooflineCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private static Share createShare(GeneratedPartitions graph, Kernel kernel, int thread) {
-    List<ActivePartition> partitions = new ArrayList<>();
-    long localEdgeCount = 0;
+  private static Share createShare(GeneratedUnits graph, UnitJob job, int thread) {
+    List<Unit> units = new ArrayList<>();
     long byteCount = 0;
-    for (int index = 0; index < PARTITIONS_PER_THREAD; index++) {
-      GraphPartition edges = graph.createPartition(thread * PARTITIONS_PER_THREAD + index);
-      partitions.add(new ActivePartition(kernel, () -> edges, Map.of()));
-      partitions.getLast().getProgram().setAggregates(new double[] {1, 0.2, 1});
-      localEdgeCount += edges.getLocalEdgeCount();
-      byteCount +=
-          (long) Integer.BYTES * edges.getLocalEdgeCount()
-              + (long) BYTES_PER_VERTEX * edges.getVertexCount();
+    for (int index = thread * UNITS_PER_THREAD; units.size() < UNITS_PER_THREAD; index++) {
+      MemorySegment block = graph.encodeUnit(index);
+      units.add(job.openUnit(index, block, Map.of()));
+      byteCount += block.byteSize() + (long) BYTES_PER_VERTEX * units.getLast().getVertexCount();
     }
     long[] memory = new long[Math.toIntExact(byteCount / Long.BYTES)];
     Arrays.fill(memory, 1);
-    int maxVertexCount =
-        partitions.stream().mapToInt(partition -> partition.getValues().length).max().orElseThrow();
-    return new Share(partitions, new double[maxVertexCount], localEdgeCount, memory);
+    Outbox outbox = SourceIndex.derive(job, thread, units).createOutbox();
+    return new Share(units, outbox, units.stream().mapToLong(Unit::getEdgeCount).sum(), memory);
   }
 
   private static long countBytes(List<Share> shares) {
