@@ -30,9 +30,6 @@ final class ParsePhase implements Phase {
   /** The smallest and the largest source of each page of {@link #PAGES}. */
   static final int BOUNDS = 2;
 
-  /** The limit of a segment if there are too few splits to occupy all threads. */
-  private static final long SMALL_SEGMENT_BYTES = 32 << 20;
-
   private final PipelineOptions options;
   private final ImportSettings settings;
   private final long inputBytes;
@@ -100,14 +97,10 @@ final class ParsePhase implements Phase {
 
     SplitEncoder(int task, TaskContext context) {
       this.context = context;
-      Split split = settings.splits().get(task);
-      kind = split.kind();
-      sampler = RangePlanner.createSampler(settings, (double) split.byteCount() / inputBytes, task);
-      long memoryBytes = settings.taskMemoryBytes() / 2;
+      kind = settings.splits().get(task).kind();
+      sampler = RangePlanner.createSampler(settings, inputBytes, task);
       maxSegmentBytes =
-          getTaskCount() < settings.threadCount()
-              ? Math.min(memoryBytes, SMALL_SEGMENT_BYTES)
-              : memoryBytes;
+          Math.min(settings.taskMemoryBytes() / 2, RangePlanner.computeEfficientBytes(inputBytes));
     }
 
     byte[] encodeSplit() {

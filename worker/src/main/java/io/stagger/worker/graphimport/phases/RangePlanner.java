@@ -24,14 +24,22 @@ final class RangePlanner {
   private static final int BYTES_PER_SOURCE = 56;
   private static final int BYTES_PER_WEIGHT = 24;
   private static final int BYTES_PER_TEXT_BYTE = 3;
-  private static final int MAX_RANGES_PER_THREAD = 8;
-  private static final int MIN_RANGES_PER_THREAD = 2;
-
-  /** The data of a pair of ranges, below which the cost of their pieces would dominate. */
-  private static final long MIN_PAIR_BYTES = 8 << 10;
+  private static final int RANGES_PER_THREAD = 4;
 
   /** About 100,000 edges, which take as long as the messages of a task. */
   private static final long MIN_RANGE_BYTES = 4 << 20;
+
+  /**
+   * Smaller tasks are faster, because their arrays stay in the cache and are not copied by the
+   * garbage collector. That gain ends at this size, or where a pair of tasks shares only {@link
+   * #PAIR_BYTES}, so that the fixed cost of their pieces becomes significant.
+   */
+  private static final long EFFICIENT_TASK_BYTES = 16 << 20;
+
+  private static final long PAIR_BYTES = 64 << 10;
+
+  /** A guess for the size of the sample. The true value is from 1 for URLs to 13 for zstd. */
+  private static final int MEMORY_PER_INPUT_BYTE = 4;
 
   private static final int SAMPLES_PER_RANGE = 32;
   private static final int MIN_SAMPLE_COUNT = 2048;
@@ -83,15 +91,21 @@ final class RangePlanner {
         + BYTES_PER_TEXT_BYTE * textBytes;
   }
 
-  /** Returns the sampler of a split that has {@code inputShare} of the input's bytes. */
-  static RowSampler createSampler(ImportSettings settings, double inputShare, int split) {
+  /** Returns the best size of a task that exchanges data with all others of {@code totalBytes}. */
+  static long computeEfficientBytes(long totalBytes) {
+    return Math.max(EFFICIENT_TASK_BYTES, (long) Math.sqrt((double) totalBytes * PAIR_BYTES));
+  }
+
+  /** Returns the sampler of the split with the index {@code split}. */
+  static RowSampler createSampler(ImportSettings settings, long inputBytes, int split) {
+    double inputShare = (double) settings.splits().get(split).byteCount() / inputBytes;
+    long rangeBytes = computeEfficientBytes(MEMORY_PER_INPUT_BYTE * inputBytes);
     int totalCount =
-        Math.max(
-            MIN_SAMPLE_COUNT, SAMPLES_PER_RANGE * MAX_RANGES_PER_THREAD * settings.threadCount());
+        Math.max(MIN_SAMPLE_COUNT, SAMPLES_PER_RANGE * RANGES_PER_THREAD * settings.threadCount());
     return new RowSampler(
         settings.textIds(),
         1 + (int) (inputShare * totalCount),
-        settings.taskMemoryBytes() / SAMPLES_PER_RANGE,
+        Math.min(rangeBytes, settings.taskMemoryBytes()) / SAMPLES_PER_RANGE,
         split);
   }
 
@@ -129,13 +143,10 @@ final class RangePlanner {
   }
 
   private int chooseRangeCount(long totalBytes) {
-    long balancedCount =
-        Math.clamp(
-            (long) Math.sqrt((double) totalBytes / MIN_PAIR_BYTES),
-            MIN_RANGES_PER_THREAD * settings.threadCount(),
-            MAX_RANGES_PER_THREAD * settings.threadCount());
+    long parallelCount =
+        Math.min((long) RANGES_PER_THREAD * settings.threadCount(), totalBytes / MIN_RANGE_BYTES);
     return options.roundTaskCount(
-        Math.min(balancedCount, totalBytes / MIN_RANGE_BYTES),
+        Math.max(parallelCount, totalBytes / computeEfficientBytes(totalBytes)),
         Math.ceilDiv(totalBytes, settings.taskMemoryBytes()));
   }
 

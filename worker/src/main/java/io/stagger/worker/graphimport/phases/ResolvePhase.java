@@ -120,7 +120,10 @@ final class ResolvePhase implements Phase {
     metrics.put("edgeCount", (double) plan.edgeCount());
     metrics.put("vertexCount", (double) getVertexCount());
     metrics.put("textIdBytes", (double) totals.textBytes());
-    metrics.put("farRowCount", (double) totals.remoteRowCount());
+    // Ranges that are smaller than a unit count its rows repeatedly, and admission must not refuse
+    // a graph because of that.
+    double unitsPerRange = Math.min(1, (double) unitCount / plan.rangeCount());
+    metrics.put("farRowCount", Math.floor(unitsPerRange * (double) totals.remoteRowCount()));
     if (plan.isUnsigned()) {
       metrics.put("unsignedIdCount", (double) getVertexCount());
     }
