@@ -81,7 +81,9 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
   @Override
   public KMeansModel createInitialModel() {
     Centroids initial = context.settings.initialCentroids();
-    return continueSeeding(initial == null ? new Centroids(new float[0], dimensionCount) : initial);
+    return continueSeeding(
+        initial == null ? new Centroids(new float[0], dimensionCount) : initial,
+        SeedProgress.createFirst(dimensionCount));
   }
 
   @Override
@@ -168,29 +170,37 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
         });
     Centroids seeds = model.centroids();
     if (seeds.getCount() == 0 || model.inertia() > 0) {
-      return continueSeeding(SeedReplay.extendSeeds(model, candidates, context, loop));
+      return replayInterval(model, candidates, loop);
     }
     ByteBuffer inertiaSums = otherRows.get(KMeansMapper.INERTIA_KEY);
     double inertia = inertiaSums == null ? 0 : decodeInertia(inertiaSums);
     if (inertia > 0) {
-      Seeding measured = new Seeding(seeds, inertia);
+      Seeding measured = new Seeding(seeds, inertia, model.progress());
       boolean hasAllCandidates = SeedSelector.decodeAssumedInertia(otherRows.firstKey()) <= inertia;
-      return hasAllCandidates
-          ? continueSeeding(SeedReplay.extendSeeds(measured, candidates, context, loop))
-          : measured;
+      return hasAllCandidates ? replayInterval(measured, candidates, loop) : measured;
     }
     // The input has fewer than k distinct points. The extra clusters stay empty.
     float[] values = new float[clusterCount * dimensionCount];
     for (int index = 0; index < values.length; index++) {
       values[index] = seeds.getValues()[index % seeds.getValues().length];
     }
-    return continueSeeding(new Centroids(values, dimensionCount));
+    return continueSeeding(new Centroids(values, dimensionCount), model.progress());
   }
 
-  private KMeansModel continueSeeding(Centroids seeds) {
+  private KMeansModel replayInterval(
+      Seeding model, List<SeedCandidate> candidates, ParallelLoop loop) {
+    SeedProgress progress = SeedReplay.replayInterval(model, candidates, context, loop);
+    return Double.isFinite(progress.startTime())
+        ? new Seeding(model.centroids(), model.inertia(), progress)
+        : continueSeeding(
+            progress.appendSeedsTo(model.centroids()),
+            SeedProgress.createFirst(progress.eventsPerInterval(), dimensionCount));
+  }
+
+  private KMeansModel continueSeeding(Centroids seeds, SeedProgress firstProgress) {
     context.seedingSearch.releaseMemory();
     return seeds.getCount() < clusterCount
-        ? new Seeding(seeds, 0)
+        ? new Seeding(seeds, 0, firstProgress)
         : new Lloyd(
             context.settings.applyMetric(seeds), seeds, 0, context.settings.maxRounds() == 0, 0);
   }

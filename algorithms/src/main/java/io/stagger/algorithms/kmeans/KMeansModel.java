@@ -9,8 +9,10 @@ sealed interface KMeansModel {
    * sums the squared distances and samples candidates; see {@link SeedSelector}.
    *
    * @param inertia the sum of the squared distances to the chosen centroids, or 0 if unknown
+   * @param progress has the seeds that are chosen after {@code centroids}, at their weights
    */
-  record Seeding(Centroids centroids, double inertia) implements KMeansModel {}
+  record Seeding(Centroids centroids, double inertia, SeedProgress progress)
+      implements KMeansModel {}
 
   /**
    * A round of Lloyd's algorithm.

@@ -3,6 +3,7 @@ package io.stagger.algorithms.kmeans;
 import io.stagger.algorithms.kmeans.KMeansModel.Finished;
 import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
 import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
+import io.stagger.algorithms.kmeans.SeedProgress.Rejection;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.encoding.WordReader;
 import io.stagger.api.exact.ModelPart;
@@ -13,6 +14,9 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -90,16 +94,35 @@ final class ModelCodec {
     }
   }
 
+  private record Rejections(Map<Long, Rejection> byRow) implements ModelPart {
+    @Override
+    public long estimateBytes() {
+      return (long) byRow.size() * (Long.BYTES + 2 * Double.BYTES + Integer.BYTES);
+    }
+
+    @Override
+    public ByteBuffer encode() {
+      ByteBuffer target = allocateBytes(Math.toIntExact(estimateBytes()));
+      byRow.forEach((row, rejection) ->
+          target
+              .putLong(row)
+              .putDouble(rejection.time())
+              .putDouble(rejection.weight())
+              .putInt(rejection.count()));
+      return target.flip();
+    }
+
+    @Override
+    public List<ResultPart> listResultParts() {
+      return List.of();
+    }
+  }
+
   private ModelCodec() {}
 
   static List<ModelPart> listParts(KMeansModel model, KMeansSettings settings) {
     return switch (model) {
-      case Seeding seeding ->
-          listRanges(
-              target -> target.putInt(VERSION).putInt(SEEDING),
-              seeding.centroids(),
-              target -> target.putDouble(seeding.inertia()),
-              null);
+      case Seeding seeding -> listSeedingParts(seeding);
       case Lloyd lloyd -> listRoundParts(lloyd, LLOYD, settings);
       case Finished finished -> {
         List<ModelPart> parts = listRoundParts(finished.lastRound(), FINISHED, settings);
@@ -120,7 +143,7 @@ final class ModelCodec {
     int kind = reader.getInt();
     Centroids centroids = new Centroids(reader.getFloats(reader.getInt()), dimensionCount);
     if (kind == SEEDING) {
-      return new Seeding(centroids, reader.getDouble());
+      return new Seeding(centroids, reader.getDouble(), decodeProgress(reader, dimensionCount));
     }
     if (version == ORDERED_VERSION) {
       reader.getFloats(centroids.getCount());
@@ -135,6 +158,49 @@ final class ModelCodec {
     long[] clusterSizes = new long[centroids.getCount()];
     Arrays.setAll(clusterSizes, _ -> reader.getLong());
     return new Finished(round, clusterSizes, reader.getDouble());
+  }
+
+  /** No checkpoint has a model of this kind, so its form is free to change. */
+  private static List<ModelPart> listSeedingParts(Seeding model) {
+    SeedProgress progress = model.progress();
+    List<ModelPart> parts =
+        listRanges(
+            target -> target.putInt(VERSION).putInt(SEEDING),
+            model.centroids(),
+            target -> target.putDouble(model.inertia()).putInt(progress.batches().size()),
+            null);
+    progress
+        .batches()
+        .forEach(batch -> parts.addAll(listRanges(_ -> {}, batch.getSeeds(), _ -> {}, null)));
+    parts.addAll(
+        listRanges(
+            _ -> {},
+            progress.tail(),
+            target ->
+                target
+                    .putInt(progress.eventsPerInterval())
+                    .putDouble(progress.startTime())
+                    .putInt(progress.rejections().size()),
+            null));
+    parts.add(new Rejections(progress.rejections()));
+    return parts;
+  }
+
+  private static SeedProgress decodeProgress(WordReader reader, int dimensionCount) {
+    List<SeedBatches> batches = new ArrayList<>();
+    for (int count = reader.getInt(); count > 0; count--) {
+      batches.add(
+          new SeedBatches(new Centroids(reader.getFloats(reader.getInt()), dimensionCount)));
+    }
+    Centroids tail = new Centroids(reader.getFloats(reader.getInt()), dimensionCount);
+    int eventsPerInterval = reader.getInt();
+    double startTime = reader.getDouble();
+    NavigableMap<Long, Rejection> rejections = new TreeMap<>();
+    for (int count = reader.getInt(); count > 0; count--) {
+      rejections.put(
+          reader.getLong(), new Rejection(reader.getDouble(), reader.getDouble(), reader.getInt()));
+    }
+    return new SeedProgress(eventsPerInterval, startTime, batches, tail, rejections);
   }
 
   private static List<ModelPart> listRoundParts(Lloyd round, int kind, KMeansSettings settings) {

@@ -7,12 +7,13 @@ import java.nio.ByteOrder;
  * A point that seeding may choose; see {@link SeedSelector}.
  *
  * @param row its index among the rows that the rounds use
- * @param weight its positive squared distance to the nearest seed of the earlier rounds
+ * @param weight its positive squared distance to the nearest seed of the earlier horizons
+ * @param distance its squared distance to the {@link SeedProgress#batches}, or infinity
  * @param values its stored coordinates, in float16 if that is exact and shorter, or else float32
  */
-record SeedCandidate(long row, double weight, ByteBuffer values) {
-  /** Returns a row of sums: the coordinates, followed by the {@code weight}. */
-  static long[] encodeSums(float[] point, double weight) {
+record SeedCandidate(long row, double weight, double distance, ByteBuffer values) {
+  /** Returns a row of sums: the coordinates, followed by {@code weight} and {@code distance}. */
+  static long[] encodeSums(float[] point, double weight, double distance) {
     boolean isHalf =
         getLongCount(point.length, Short.BYTES) < getLongCount(point.length, Float.BYTES);
     for (float value : point) {
@@ -20,7 +21,7 @@ record SeedCandidate(long row, double weight, ByteBuffer values) {
     }
     int byteCount = isHalf ? Short.BYTES : Float.BYTES;
     int valuesPerLong = Long.BYTES / byteCount;
-    long[] sums = new long[getLongCount(point.length, byteCount) + 1];
+    long[] sums = new long[getLongCount(point.length, byteCount) + 2];
     for (int index = 0; index < point.length; index++) {
       long bits =
           isHalf
@@ -28,15 +29,19 @@ record SeedCandidate(long row, double weight, ByteBuffer values) {
               : Integer.toUnsignedLong(Float.floatToRawIntBits(point[index]));
       sums[index / valuesPerLong] |= bits << (index % valuesPerLong * byteCount * Byte.SIZE);
     }
-    sums[sums.length - 1] = Double.doubleToRawLongBits(weight);
+    sums[sums.length - 2] = Double.doubleToRawLongBits(weight);
+    sums[sums.length - 1] = Double.doubleToRawLongBits(distance);
     return sums;
   }
 
   /** Views {@code sums}, the little-endian bytes of a result of {@link #encodeSums}. */
   static SeedCandidate wrapSums(long row, ByteBuffer sums) {
-    int valueBytes = sums.limit() - Double.BYTES;
+    int valueBytes = sums.limit() - 2 * Double.BYTES;
     return new SeedCandidate(
-        row, sums.getDouble(valueBytes), sums.slice(0, valueBytes).order(ByteOrder.LITTLE_ENDIAN));
+        row,
+        sums.getDouble(valueBytes),
+        sums.getDouble(valueBytes + Double.BYTES),
+        sums.slice(0, valueBytes).order(ByteOrder.LITTLE_ENDIAN));
   }
 
   void copyValues(float[] target, int offset, int dimensionCount) {

@@ -1,19 +1,21 @@
 package io.stagger.algorithms.kmeans;
 
-import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.SeedProgress.Rejection;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.search.SeedSearch;
 import io.stagger.api.exact.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 
 /**
- * Replays the events of one round of {@link SeedSelector}, a <em>window</em> of them at a time. All
- * threads compare a window's points with the seeds of the earlier windows, which is nearly all of
- * the work. One thread then decides its events in order.
+ * Replays the events of one interval of {@link SeedProgress}, a <em>window</em> of them at a time.
+ * All threads compare a window's points with the seeds of the earlier windows. One thread then
+ * decides its events in order.
  */
 final class SeedReplay {
   private static final int WINDOW_SIZE = 16 * SeedSearch.CHUNK_SIZE;
@@ -24,45 +26,96 @@ final class SeedReplay {
   private final JobContext context;
   private final ParallelLoop loop;
   private final double horizon;
+  private final double endTime;
+  private final NavigableMap<Long, Rejection> rejections;
   private final SeedSearch seeds;
   private final PriorityQueue<Event> laterEvents = new PriorityQueue<>(BY_TIME);
 
   private record Event(
-      double time, double weight, SeedCandidate candidate, SplittableRandom random) {}
+      double time,
+      double weight,
+      int rejectionCount,
+      SeedCandidate candidate,
+      SplittableRandom random) {}
 
   /** {@code index} is that of the event's point in the window. */
   private record WindowEvent(Event event, int index) {}
 
-  private SeedReplay(int remainingCount, double horizon, JobContext context, ParallelLoop loop) {
+  private SeedReplay(
+      KMeansModel.Seeding model, int candidateCount, JobContext context, ParallelLoop loop) {
     this.context = context;
     this.loop = loop;
-    this.horizon = horizon;
-    seeds = new SeedSearch(context.createSearchContext(remainingCount));
+    SeedProgress progress = model.progress();
+    int previousCount = model.centroids().getCount();
+    horizon = SeedSelector.computeHorizon(previousCount, model.inertia(), context);
+    endTime = progress.computeEndTime(model.inertia(), horizon);
+    rejections = new TreeMap<>(progress.rejections());
+    int remainingCount =
+        context.settings.clusterCount() - previousCount - progress.countBatchSeeds();
+    seeds =
+        new SeedSearch(
+            context.createSearchContext(
+                Math.clamp(progress.tail().getCount() + (long) candidateCount, 1, remainingCount)));
+    seeds.addSeeds(progress.tail());
   }
 
-  /** Returns the centroids of {@code model}, followed by the accepted {@code candidates}. */
-  static Centroids extendSeeds(
+  /**
+   * Returns the progress after the next interval of {@code model}, whose start time is infinite if
+   * it has reached the horizon or has all seeds.
+   */
+  static SeedProgress replayInterval(
       KMeansModel.Seeding model,
       List<SeedCandidate> candidates,
       JobContext context,
       ParallelLoop loop) {
-    int previousCount = model.centroids().getCount();
-    double horizon = SeedSelector.computeHorizon(previousCount, model.inertia(), context);
-    SeedReplay replay =
-        new SeedReplay(context.settings.clusterCount() - previousCount, horizon, context, loop);
-    long roundSeed = SeedSelector.computeRoundSeed(context, previousCount);
+    SeedReplay replay = new SeedReplay(model, candidates.size(), context, loop);
+    long roundSeed = SeedSelector.computeRoundSeed(context, model.centroids().getCount());
     for (SeedCandidate candidate : candidates) {
-      SplittableRandom random = SeedSelector.createRandom(roundSeed, candidate.row());
-      double exponential = random.nextExponential();
-      if (exponential < horizon * candidate.weight()) {
-        replay.laterEvents.add(
-            new Event(exponential / candidate.weight(), candidate.weight(), candidate, random));
-      }
+      replay.addEvent(
+          candidate, SeedSelector.createRandom(roundSeed, candidate.row()), model.progress());
     }
     while (!replay.seeds.isFull() && !replay.laterEvents.isEmpty()) {
       replay.replayWindow();
     }
-    return replay.seeds.appendTo(model.centroids());
+    return replay.createProgress(model);
+  }
+
+  private void addEvent(SeedCandidate candidate, SplittableRandom random, SeedProgress progress) {
+    double exponential = random.nextExponential();
+    Rejection rejection = rejections.remove(candidate.row());
+    if (rejection != null) {
+      for (int draw = 0; draw < rejection.count(); draw++) {
+        var _ = random.nextDouble();
+        var _ = random.nextExponential();
+      }
+      laterEvents.add(
+          new Event(rejection.time(), rejection.weight(), rejection.count(), candidate, random));
+      return;
+    }
+    double time = exponential / candidate.weight();
+    // A partition that has assumed a lower inertia sends more candidates.
+    if (exponential < horizon * candidate.weight() && progress.isInInterval(time, endTime)) {
+      laterEvents.add(new Event(time, candidate.weight(), 0, candidate, random));
+    }
+  }
+
+  private SeedProgress createProgress(KMeansModel.Seeding model) {
+    SeedProgress previous = model.progress();
+    int seedCount = seeds.getSeedCount();
+    int batchSeedCount = seedCount - seedCount % SeedSearch.BATCH_SIZE;
+    List<SeedBatches> batches = new ArrayList<>(previous.batches());
+    if (batchSeedCount > 0) {
+      batches.add(new SeedBatches(seeds.copySeeds(0, batchSeedCount)));
+    }
+    boolean hasAllSeeds =
+        model.centroids().getCount() + previous.countBatchSeeds() + seedCount
+            == context.settings.clusterCount();
+    return new SeedProgress(
+        previous.eventsPerInterval(),
+        hasAllSeeds ? Double.POSITIVE_INFINITY : endTime,
+        batches,
+        seeds.copySeeds(batchSeedCount, seedCount),
+        rejections);
   }
 
   private void replayWindow() {
@@ -73,7 +126,7 @@ final class SeedReplay {
       events.add(new WindowEvent(laterEvents.element(), window.size()));
       window.add(laterEvents.remove());
     }
-    double endTime = laterEvents.isEmpty() ? horizon : laterEvents.element().time();
+    double windowEndTime = laterEvents.isEmpty() ? horizon : laterEvents.element().time();
     var chunks = new SeedSearch.Chunk[Math.ceilDiv(window.size(), SeedSearch.CHUNK_SIZE)];
     loop.forEachIndex(
         chunks.length, chunk -> chunks[chunk] = seeds.createChunk(decodeChunk(window, chunk)));
@@ -82,18 +135,25 @@ final class SeedReplay {
       Event event = events.remove().event();
       SeedSearch.Chunk chunk = chunks[index / SeedSearch.CHUNK_SIZE];
       int row = index % SeedSearch.CHUNK_SIZE;
-      double weight = Math.min(event.weight(), chunk.computeMinDistance(row));
+      double weight =
+          Math.min(
+              event.weight(),
+              Math.min(event.candidate().distance(), chunk.computeMinDistance(row)));
       SplittableRandom random = event.random();
       if (random.nextDouble() * event.weight() < weight) {
         chunk.addSeed(row);
         continue;
       }
       double nextTime = event.time() + random.nextExponential() / weight;
-      Event next = new Event(nextTime, weight, event.candidate(), random);
-      if (nextTime < Math.min(endTime, horizon)) {
+      Event next =
+          new Event(nextTime, weight, event.rejectionCount() + 1, event.candidate(), random);
+      if (nextTime < Math.min(windowEndTime, Math.min(endTime, horizon))) {
         events.add(new WindowEvent(next, index));
-      } else if (nextTime < horizon) {
+      } else if (nextTime < Math.min(endTime, horizon)) {
         laterEvents.add(next);
+      } else if (nextTime < horizon) {
+        rejections.put(
+            event.candidate().row(), new Rejection(nextTime, weight, next.rejectionCount()));
       }
     }
   }

@@ -3,7 +3,11 @@ package io.stagger.algorithms.kmeans;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.search.PartitionSearch;
+import io.stagger.algorithms.kmeans.search.SeedSearch;
 import io.stagger.api.exact.RowTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** One partition's side of the seeding that {@link SeedSelector} describes. */
 final class SeedSampler {
@@ -33,7 +37,7 @@ final class SeedSampler {
     if (seeds.getCount() == 0) {
       long row = SeedSelector.chooseFirstRow(context) - firstRow;
       if (row >= 0 && row < points.getRowCount()) {
-        addCandidate((int) row, 1);
+        addCandidate((int) row, 1, Double.POSITIVE_INFINITY);
       }
       return;
     }
@@ -45,14 +49,54 @@ final class SeedSampler {
     }
     double inertia = model.inertia() == 0 ? addInertia() : model.inertia();
     double horizon = SeedSelector.computeHorizon(seedCount, inertia, context);
-    long roundSeed = SeedSelector.computeRoundSeed(context, seedCount);
-    for (int row = 0; row < weights.length; row++) {
-      long rowIndex = firstRow + row;
-      if (SeedSelector.createRandom(roundSeed, rowIndex).nextExponential()
-          < horizon * weights[row]) {
-        addCandidate(row, weights[row]);
+    int[] rows = listCandidateRows(model.progress(), inertia, horizon);
+    for (int from = 0; from < rows.length; from += SeedSearch.CHUNK_SIZE) {
+      int[] chunk =
+          Arrays.copyOfRange(rows, from, Math.min(rows.length, from + SeedSearch.CHUNK_SIZE));
+      double[] distances = computeDistances(chunk, model.progress().batches());
+      for (int index = 0; index < chunk.length; index++) {
+        addCandidate(chunk[index], weights[chunk[index]], distances[index]);
       }
     }
+  }
+
+  /** Lists the rows that have an event in the next interval of {@code progress}. */
+  private int[] listCandidateRows(SeedProgress progress, double inertia, double horizon) {
+    double endTime = progress.computeEndTime(inertia, horizon);
+    long roundSeed = SeedSelector.computeRoundSeed(context, seedCount);
+    IntStream.Builder rows = IntStream.builder();
+    for (int row = 0; row < weights.length; row++) {
+      double exponential = SeedSelector.createRandom(roundSeed, firstRow + row).nextExponential();
+      if (exponential < horizon * weights[row]
+          && progress.isInInterval(exponential / weights[row], endTime)) {
+        rows.add(row);
+      }
+    }
+    progress
+        .rejections()
+        .subMap(firstRow, firstRow + weights.length)
+        .forEach((row, rejection) -> {
+          if (progress.isInInterval(rejection.time(), endTime)) {
+            rows.add((int) (row - firstRow));
+          }
+        });
+    return rows.build().toArray();
+  }
+
+  private double[] computeDistances(int[] rows, List<SeedBatches> batches) {
+    double[] distances = new double[rows.length];
+    Arrays.fill(distances, Double.POSITIVE_INFINITY);
+    if (!batches.isEmpty()) {
+      int dimensionCount = points.getDimensionCount();
+      float[] values = new float[rows.length * dimensionCount];
+      for (int index = 0; index < rows.length; index++) {
+        points.copyStoredRow(rows[index], values, index * dimensionCount);
+      }
+      PointRows candidates =
+          PointRows.of(values, dimensionCount, context.settings.metric(), "the candidates");
+      batches.forEach(batch -> batch.lowerDistances(candidates, distances, context));
+    }
+    return distances;
   }
 
   /** Adds this partition's inertia to the sums. Returns the total inertia that it assumes. */
@@ -65,9 +109,9 @@ final class SeedSampler {
     return SeedSelector.decodeAssumedInertia(key);
   }
 
-  private void addCandidate(int row, double weight) {
+  private void addCandidate(int row, double weight, double distance) {
     float[] point = new float[context.dataset.dimensionCount()];
     points.copyStoredRow(row, point, 0);
-    sums.putRow(firstRow + row, SeedCandidate.encodeSums(point, weight));
+    sums.putRow(firstRow + row, SeedCandidate.encodeSums(point, weight, distance));
   }
 }

@@ -8,11 +8,11 @@ import java.util.SplittableRandom;
  * <p>Give each point a Poisson process whose rate, or <em>weight</em>, is its squared distance to
  * the nearest chosen centroid. The next event of any point is then a k-means++ draw. Weights only
  * fall, so every point that can be drawn before some horizon has an event before it at the weight
- * that it had when the round began. Partitions send just those points. Every worker replays their
- * events in order ({@link SeedReplay}), and accepts each with the ratio of its current to its
- * assumed weight (thinning). A round either chooses all remaining centroids or divides the inertia
- * by about {@link #OVERSAMPLING}. Each point's random numbers depend only on the seed and its row
- * index.
+ * that it had when the horizon was set. Partitions send just those points. Every worker replays
+ * their events in order ({@link SeedReplay}), and accepts each with the ratio of its current to its
+ * assumed weight (thinning). A horizon, of one or more rounds ({@link SeedProgress}), either
+ * chooses all remaining centroids or divides the inertia by about {@link #OVERSAMPLING}. Each
+ * point's random numbers depend only on the seed and its row index.
  *
  * <p>The horizon depends on the total inertia, which the same round computes. So each partition
  * assumes a little less than its own mean weight implies, which sends a superset of the candidates.

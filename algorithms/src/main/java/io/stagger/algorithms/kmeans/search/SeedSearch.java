@@ -3,6 +3,7 @@ package io.stagger.algorithms.kmeans.search;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 
 import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.centroids.Metric;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.kernel.DistanceEstimator;
 import io.stagger.algorithms.kmeans.kernel.EncodedCentroids;
@@ -10,6 +11,7 @@ import io.stagger.algorithms.kmeans.kernel.GroupScreen;
 import io.stagger.algorithms.kmeans.kernel.Panel;
 import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A growing list of seeds, and the distance of a point to the nearest one.
@@ -22,7 +24,7 @@ import java.util.Arrays;
 public final class SeedSearch {
   public static final int CHUNK_SIZE = GroupScreen.MAX_GROUP_ROW_COUNT;
 
-  private static final int BATCH_SIZE = 256;
+  public static final int BATCH_SIZE = 256;
 
   /** A smaller scaled distance may have lost its terms to underflow, beside one huge coordinate. */
   private static final float MIN_PRECISE_DISTANCE = 0x1p-100f;
@@ -50,12 +52,24 @@ public final class SeedSearch {
     return seedCount == seeds.getCount();
   }
 
-  /** Returns {@code previous}, followed by these seeds. */
-  public Centroids appendTo(Centroids previous) {
-    int offset = previous.getValues().length;
-    float[] values = Arrays.copyOf(previous.getValues(), offset + seedCount * dimensionCount);
-    System.arraycopy(seeds.getValues(), 0, values, offset, values.length - offset);
-    return new Centroids(values, dimensionCount);
+  /** Returns a copy of the seeds from {@code fromSeed} to {@code toSeed}. */
+  public Centroids copySeeds(int fromSeed, int toSeed) {
+    return new Centroids(
+        Arrays.copyOfRange(seeds.getValues(), fromSeed * dimensionCount, toSeed * dimensionCount),
+        dimensionCount);
+  }
+
+  public int getSeedCount() {
+    return seedCount;
+  }
+
+  /** Adds seeds that another search has accepted. */
+  public void addSeeds(Centroids added) {
+    if (added.getCount() > 0) {
+      Chunk chunk =
+          new Chunk(PointRows.of(added.getValues(), dimensionCount, Metric.EUCLIDEAN, "the seeds"));
+      IntStream.range(0, added.getCount()).forEach(chunk::addSeed);
+    }
   }
 
   /** Encodes up to {@link #CHUNK_SIZE} {@code points}, and compares them with the full batches. */

@@ -1,0 +1,72 @@
+package io.stagger.algorithms.kmeans;
+
+import static io.stagger.algorithms.kmeans.KMeansFixture.createSeededParameters;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
+import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
+import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.api.JobParameters;
+import io.stagger.api.exact.PartitionMapper;
+import io.stagger.api.exact.RowTable;
+import io.stagger.api.points.PointPartition;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SeedIntervalsTest {
+  private static final int CLUSTER_COUNT = 900;
+  private static final int DIMENSION_COUNT = 12;
+
+  private int roundCount;
+
+  /** Tight clusters need several horizons, and reject most candidates many times. */
+  @ParameterizedTest
+  @CsvSource({"1.0,euclidean,70", "1.0,cosine,500", "0.01,euclidean,300", "0.01,cosine,150"})
+  void seedsDoNotDependOnTheIntervals(double spread, String metric, int eventsPerInterval) {
+    Random random = new Random(1);
+    float[][] points = new float[6000][DIMENSION_COUNT];
+    for (int row = 0; row < points.length; row++) {
+      for (int dimension = 0; dimension < DIMENSION_COUNT; dimension++) {
+        points[row][dimension] =
+            (float)
+                (row < 600
+                    ? random.nextGaussian()
+                    : points[row % 600][dimension] + spread * random.nextGaussian());
+      }
+    }
+    KMeansFixture fixture = new KMeansFixture(points);
+    float[] expected = drawSeeds(fixture, metric, Integer.MAX_VALUE);
+    int undividedRoundCount = roundCount;
+
+    assertThat(drawSeeds(fixture, metric, eventsPerInterval)).isEqualTo(expected);
+    assertThat(roundCount).isGreaterThan(undividedRoundCount + 1);
+  }
+
+  /** Each round has new mappers, and a model that has been encoded. */
+  private float[] drawSeeds(KMeansFixture fixture, String metric, int eventsPerInterval) {
+    Map<String, String> values =
+        new HashMap<>(createSeededParameters(CLUSTER_COUNT, 0, 3).values());
+    values.put("metric", metric);
+    var job =
+        (KMeansJob)
+            new KMeans().createJob(new JobParameters(values, Map.of()), fixture.getDataset());
+    KMeansModel model =
+        new Seeding(
+            new Centroids(new float[0], DIMENSION_COUNT),
+            0,
+            SeedProgress.createFirst(eventsPerInterval, DIMENSION_COUNT));
+    for (roundCount = 0; model instanceof Seeding; roundCount++) {
+      RowTable total = new RowTable();
+      for (PointPartition partition : fixture.splitPoints(700)) {
+        PartitionMapper<KMeansModel> mapper = job.createMapper(partition);
+        mapper.map(model);
+        mapper.combine(total);
+      }
+      model = job.decodeModel(job.encodeModel(job.reduceGlobal(model, total)));
+    }
+    return ((Lloyd) model).initialCentroids().getValues();
+  }
+}
