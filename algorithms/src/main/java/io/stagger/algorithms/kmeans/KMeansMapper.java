@@ -21,9 +21,6 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
   /** The key of the sum of squared distances. Other keys are clusters, or rows while seeding. */
   static final long INERTIA_KEY = -1;
 
-  /** Bounds move with a partition only if each byte spares an unpruned map this many products. */
-  private static final long MIN_PRODUCTS_PER_BOUND_BYTE = 10_000;
-
   private static final long MAX_BOUND_BYTES = 48 << 20;
 
   private final PointPartition partition;
@@ -108,10 +105,15 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
     return allLabels;
   }
 
-  /** Labels of round 0 refer to seeds, which are single points. */
+  /** Labels of round 0 refer to seeds, which are single points, so they give a poor order. */
   private Pruning choosePruning(KMeansModel.Lloyd model) {
-    if (!context.settings.pruning()) {
+    // From a seed to its first mean, a centroid moves too far for any bound.
+    boolean hasSeeds = model.updateCount() == 0 && context.settings.initialCentroids() == null;
+    if (!context.settings.pruning() || hasSeeds) {
       return Pruning.OFF;
+    }
+    if (model.updateCount() == 1 && context.shape.sortsByLabel()) {
+      return Pruning.PRESORTED;
     }
     return model.updateCount() < 2 ? Pruning.UNSORTED : Pruning.SORTED;
   }
@@ -151,9 +153,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
   @Override
   public ByteBuffer encodeCache() {
     long boundBytes = search.computeBoundBytes();
-    long productCount = context.settings.getValueCount() * sampledPoints.getRowCount();
-    boolean hasBounds =
-        boundBytes <= Math.min(MAX_BOUND_BYTES, productCount / MIN_PRODUCTS_PER_BOUND_BYTE);
+    boolean hasBounds = context.shape.transfersBounds() && boundBytes <= MAX_BOUND_BYTES;
     int byteCount =
         combinedLabels.length * Integer.BYTES
             + combinedInertia.length * Long.BYTES

@@ -78,10 +78,6 @@ record KMeansSettings(
         true);
   }
 
-  long getValueCount() {
-    return (long) clusterCount * dimensionCount;
-  }
-
   /** Returns the centroids of the first round. */
   Centroids applyMetric(Centroids seeds) {
     return seeds.applyMetric(metric, isAssignment ? "centroids" : "init");

@@ -63,6 +63,7 @@ class KMeansTest {
           0 | seed | 1 | k must be from 1 to 4194304
           2 | max-rounds | -1 | max-rounds must not be negative
           2 | metric | dot | metric must be euclidean or cosine, but is dot
+          2 | sample-per-cluster | 0 | sample-per-cluster must be positive, but is 0
           2 | pruning | yes | pruning must be true or false
           """)
   void rejectsInvalidParameter(String clusterCount, String name, String value, String message) {
@@ -76,7 +77,17 @@ class KMeansTest {
   void estimatesDocumentedModelMemory() {
     var dataset = new PointDataset(200_000, 768, new ExponentRange(-60, 0));
     var job = new KMeans().createJob(createSeededParameters(2000, 30, 0), dataset);
-    assertThat(Math.ceilDiv(job.estimateModelMemoryBytes(), 1 << 20)).isEqualTo(81);
+    assertThat(Math.ceilDiv(job.estimateModelMemoryBytes(), 1 << 20)).isEqualTo(75);
+  }
+
+  /** A worker has 80% of its memory, less 48 MiB, for jobs. */
+  @ParameterizedTest
+  @CsvSource({"65536, 4096", "262144, 16384"})
+  void fitsDocumentedModelsInTheirWorkers(int clusterCount, long workerMebibytes) {
+    var dataset = new PointDataset(500_000_000, 768, new ExponentRange(-47, 1));
+    var job = new KMeans().createJob(createSeededParameters(clusterCount, 30, 0), dataset);
+    assertThat(job.estimateModelMemoryBytes() + 4 * job.estimateThreadMemoryBytes())
+        .isLessThan(((workerMebibytes - 48) << 20) / 5 * 4);
   }
 
   @Test

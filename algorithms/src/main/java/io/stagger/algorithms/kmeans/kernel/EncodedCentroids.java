@@ -2,6 +2,10 @@ package io.stagger.algorithms.kmeans.kernel;
 
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
 /** Centroids as the rows of a product, with the terms of their scores. Each is encoded once. */
 public final class EncodedCentroids {
   final Multiplier multiplier;
@@ -17,10 +21,12 @@ public final class EncodedCentroids {
   /** Only the lowest index of identical centroids can be nearest. The others are duplicates. */
   final boolean[] isDuplicate;
 
-  /** The rows of all centroids, and then those of their remainders. */
-  final int[] words;
+  // The rows, in the one form that the multiplier reads.
 
-  /** Replaces {@link #words} for a {@link VectorPackedMultiplier}. */
+  /** For int8: aligned native rows of all centroids, and then those of their remainders. */
+  final MemorySegment digits;
+
+  final int[] floatWords;
   final double[][] packedRows;
 
   // These arrays are padded to whole vectors.
@@ -39,9 +45,23 @@ public final class EncodedCentroids {
   final float roundingMargin;
   private final int dimensionCount;
 
-  /** Allocates one row for each element of {@code isDuplicate}. */
   public EncodedCentroids(
       boolean[] isDuplicate, int dimensionCount, Multiplier multiplier, boolean hasRemainders) {
+    this(isDuplicate, dimensionCount, multiplier, hasRemainders, null);
+  }
+
+  /**
+   * Allocates one row for each element of {@code isDuplicate}.
+   *
+   * @param retired null, or an encoding that nothing will read again. Its native memory is reused,
+   *     since only a full garbage collection would free it.
+   */
+  public EncodedCentroids(
+      boolean[] isDuplicate,
+      int dimensionCount,
+      Multiplier multiplier,
+      boolean hasRemainders,
+      @Nullable EncodedCentroids retired) {
     this.multiplier = multiplier;
     this.isDuplicate = isDuplicate;
     this.dimensionCount = dimensionCount;
@@ -49,9 +69,16 @@ public final class EncodedCentroids {
     roundingMargin = PanelEncoder.computeRoundingMargin(dimensionCount);
     rowLength = getRowLength(multiplier.getWordCount());
     capacity = isDuplicate.length;
-    boolean isPacked = multiplier instanceof VectorPackedMultiplier;
-    words = new int[isPacked ? 0 : capacity * rowLength * (hasRemainders ? 2 : 1)];
-    packedRows = new double[isPacked ? capacity : 0][];
+    // A kernel reads up to a batch of rows past the last centroid.
+    long rowCount = (long) capacity * (hasRemainders ? 2 : 1) + Multiplier.MAX_ROW_COUNT;
+    long digitBytes =
+        multiplier instanceof VectorInt8Multiplier ? rowCount * rowLength * Integer.BYTES : 0;
+    digits =
+        retired != null && retired.digits.byteSize() == digitBytes
+            ? retired.digits
+            : Arena.ofAuto().allocate(digitBytes, 64);
+    floatWords = new int[multiplier instanceof VectorFloatMultiplier ? capacity * rowLength : 0];
+    packedRows = new double[multiplier instanceof VectorPackedMultiplier ? capacity : 0][];
     remainderFactors = new float[capacity];
     remainderResiduals = new float[capacity];
     factors = new float[VectorShapes.padLength(capacity)];
@@ -79,20 +106,10 @@ public final class EncodedCentroids {
     }
   }
 
-  private void copyWords(Panel panel, int column, int row) {
-    if (multiplier instanceof VectorPackedMultiplier packed) {
-      packedRows[row] = packed.packColumn(panel, column);
-      return;
-    }
-    for (int word = 0; word < panel.words.length / WIDTH; word++) {
-      words[row * rowLength + word] = panel.words[word * WIDTH + column];
-    }
-  }
-
   private void copyColumn(Panel panel, int column, int centroid) {
-    copyWords(panel, column, centroid);
+    multiplier.storeRow(panel, column, this, centroid);
     if (panel.remainder != null) {
-      copyWords(panel.remainder, column, capacity + centroid);
+      multiplier.storeRow(panel.remainder, column, this, capacity + centroid);
       remainderFactors[centroid] = -2 * panel.remainder.scales[column];
       remainderResiduals[centroid] = panel.remainder.residuals[column];
     }

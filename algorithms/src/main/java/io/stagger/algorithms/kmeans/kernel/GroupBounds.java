@@ -22,25 +22,27 @@ import java.util.Arrays;
  * their sum becomes their level.
  */
 public final class GroupBounds {
-  static final int SLOT_BITS = 3;
+  static final int SLOT_BITS = 2;
   static final int SLOT_COUNT = 1 << SLOT_BITS;
   static final int NO_SLOT = -1;
 
-  /** A level is a float32 with 5 bits of exponent and 8 of mantissa. Level 0 always fails. */
-  static final int DROPPED_BIT_COUNT = 15;
+  /** A level is a float32 with 5 bits of exponent and 9 of mantissa. Level 0 always fails. */
+  static final int DROPPED_BIT_COUNT = 14;
 
   static final int MAX_LEVEL = (1 << (Short.SIZE - SLOT_BITS)) - 1;
 
   /** The lowest level is this many powers of two below a typical score. */
   private static final int LOWER_EXPONENT_COUNT = 24;
 
-  private static final int ENTRIES_PER_CACHE_LINE = 32;
+  private static final int CACHE_LINE_BYTES = 64;
 
   /** The level, then the slot. Padded to whole vectors of any CPU. */
   final short[] entries;
 
   final long[] modelIds = new long[SLOT_COUNT];
-  final float[][] references;
+
+  /** Those of all rows for slot 0, then for slot 1, and so on. */
+  final float[] references;
 
   /** The float32 bits of level 0. */
   int baseBits;
@@ -51,8 +53,11 @@ public final class GroupBounds {
   /** Creates bounds that all fail. {@code typicalScore} sets the range of the levels. */
   public GroupBounds(int centroidCount, int rowCount, float typicalScore) {
     entries = new short[getPaddedCount(centroidCount)];
-    references = new float[SLOT_COUNT][rowCount];
-    clearBounds(typicalScore);
+    references = new float[SLOT_COUNT * rowCount];
+    Arrays.fill(modelIds, NetDrifts.NO_MODEL);
+    baseBits =
+        Float.floatToRawIntBits(
+            Math.max(Float.MIN_NORMAL, Math.scalb(typicalScore, -LOWER_EXPONENT_COUNT)));
   }
 
   public static int computeEncodedBytes(int centroidCount, int rowCount) {
@@ -65,31 +70,25 @@ public final class GroupBounds {
     return Math.ceilDiv(centroidCount, Panel.MAX_WIDTH) * Panel.MAX_WIDTH;
   }
 
-  public void clearBounds(float typicalScore) {
-    Arrays.fill(modelIds, NetDrifts.NO_MODEL);
-    baseBits =
-        Float.floatToRawIntBits(
-            Math.max(Float.MIN_NORMAL, Math.scalb(typicalScore, -LOWER_EXPONENT_COUNT)));
-  }
-
   public void writeTo(ByteBuffer target) {
     target.putInt(baseBits).asShortBuffer().put(entries);
-    target.position(target.position() + entries.length * Short.BYTES);
-    for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      target.putLong(modelIds[slot]).asFloatBuffer().put(references[slot]);
-      target.position(target.position() + references[slot].length * Float.BYTES);
-    }
+    target
+        .position(target.position() + entries.length * Short.BYTES)
+        .asFloatBuffer()
+        .put(references);
+    target.position(target.position() + references.length * Float.BYTES);
+    Arrays.stream(modelIds).forEach(target::putLong);
   }
 
   public void readFrom(ByteBuffer source) {
     baseBits = source.getInt();
     source.asShortBuffer().get(entries);
-    source.position(source.position() + entries.length * Short.BYTES);
-    for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      modelIds[slot] = source.getLong();
-      source.asFloatBuffer().get(references[slot]);
-      source.position(source.position() + references[slot].length * Float.BYTES);
-    }
+    source
+        .position(source.position() + entries.length * Short.BYTES)
+        .asFloatBuffer()
+        .get(references);
+    source.position(source.position() + references.length * Float.BYTES);
+    Arrays.setAll(modelIds, _ -> source.getLong());
   }
 
   /** Returns a slot whose model is unknown, or else the oldest. */
@@ -109,12 +108,15 @@ public final class GroupBounds {
     return oldestSlot;
   }
 
-  /** Reads each cache line of the entries, in a loop that keeps dozens of misses in flight. */
-  void prefetchLevels() {
+  /** Reads each cache line of the bounds, in a loop that keeps dozens of misses in flight. */
+  void prefetchBounds() {
     int sum = 0;
-    for (int index = 0; index < entries.length; index += ENTRIES_PER_CACHE_LINE) {
+    for (int index = 0; index < entries.length; index += CACHE_LINE_BYTES / Short.BYTES) {
       sum += entries[index];
     }
-    checksum = sum;
+    for (int index = 0; index < references.length; index += CACHE_LINE_BYTES / Float.BYTES) {
+      sum += Float.floatToRawIntBits(references[index]);
+    }
+    checksum = sum + (int) modelIds[0];
   }
 }

@@ -16,19 +16,25 @@ public final class GroupScreen {
   final RowBatch rows;
   final ScoreBatch[] batches = new ScoreBatch[MAX_GROUP_ROW_COUNT / WIDTH];
 
-  // For each slot of the GroupBounds: a vector of its growth, and its drifts.
-  final int[] growthBits = new int[GroupBounds.SLOT_COUNT * LANES];
-
+  // For each slot of the GroupBounds: its growth and its drifts.
+  final float[] growths = new float[GroupBounds.SLOT_COUNT];
   final int[][] drifts = new int[GroupBounds.SLOT_COUNT][];
 
   float maxNorm;
   float maxResidual;
 
   private final float[] distanceLimits = new float[MAX_GROUP_ROW_COUNT];
+  private final int[] labels = new int[MAX_GROUP_ROW_COUNT + 1];
+
+  /** 1 for the labels that {@link #screenLabels} has seen, and else 0. */
+  private final byte[] isLabel;
+
+  private int labelCount;
   private Panel[] panels = new Panel[0];
 
   public GroupScreen(int centroidCount, int dimensionCount) {
     rows = new RowBatch(centroidCount, dimensionCount);
+    isLabel = new byte[centroidCount];
     PanelBuffer remainderBuffer = new PanelBuffer(Math.ceilDiv(dimensionCount, Integer.BYTES));
     Arrays.setAll(batches, _ -> new ScoreBatch(rows, remainderBuffer, dimensionCount));
   }
@@ -57,15 +63,30 @@ public final class GroupScreen {
     }
   }
 
-  /** Sets each threshold from the score of that column's {@link ScoreBatch#labels label}. */
-  public void scoreLabels(EncodedCentroids centroids) {
+  /** Screens the group's distinct {@link ScoreBatch#labels}, which gives the first thresholds. */
+  public void screenLabels(EncodedCentroids centroids) {
+    labelCount = 0;
     for (int index = 0; index < panels.length; index++) {
-      ScoreBatch batch = batches[index];
-      System.arraycopy(batch.labels, 0, rows.selected, 0, WIDTH);
-      centroids.multiplier.loadRows(centroids, rows, 0, WIDTH);
-      centroids.multiplier.multiplyRows(
-          centroids, rows, 0, WIDTH, batch.buffer, rows.productAddress);
-      VectorScores.setThresholds(batch, panels[index], centroids);
+      for (int label : batches[index].labels) {
+        labels[labelCount] = label;
+        labelCount += isLabel[label] ^ 1;
+        isLabel[label] = 1;
+      }
+    }
+    for (int index = 0; index < labelCount; index++) {
+      isLabel[labels[index]] = 0;
+    }
+    Multiplier multiplier = centroids.multiplier;
+    for (int fromIndex = 0; fromIndex < labelCount; fromIndex += MAX_ROW_COUNT) {
+      int rowCount = Math.min(MAX_ROW_COUNT, labelCount - fromIndex);
+      System.arraycopy(labels, fromIndex, rows.selected, 0, rowCount);
+      multiplier.loadRows(centroids, rows, 0, rowCount);
+      for (int index = 0; index < panels.length; index++) {
+        ScoreBatch batch = batches[index];
+        multiplier.multiplyRows(centroids, rows, 0, rowCount, batch.buffer, rows.productAddress);
+        batch.reserveCandidates();
+        VectorScores.addCandidates(batch, panels[index], centroids, 0, (1L << rowCount) - 1);
+      }
     }
   }
 
@@ -87,48 +108,65 @@ public final class GroupScreen {
     multiplySelected(centroids, toCentroid - fromCentroid);
   }
 
-  /** Returns the number of centroids that {@link #screenFailures} would multiply. */
+  /** Returns the number of bounds that fail, apart from those of the labels. */
   public int countFailures(EncodedCentroids centroids, NetDrifts netDrifts, GroupBounds bounds) {
     return findFailures(centroids, netDrifts, bounds, GroupBounds.NO_SLOT);
   }
 
   /**
    * Finds the candidates among the centroids whose bound fails, and renews those bounds. Requires
-   * {@link #scoreLabels}. Returns the number of centroids that it multiplied.
+   * {@link #screenLabels}. Returns the number of centroids that it multiplied.
    */
   public int screenFailures(EncodedCentroids centroids, NetDrifts netDrifts, GroupBounds bounds) {
+    bounds.prefetchBounds();
     int slot = bounds.chooseSlot(netDrifts);
     int count = findFailures(centroids, netDrifts, bounds, slot);
     VectorBounds.listFailures(this, centroids, 0, Math.ceilDiv(centroids.capacity, LANES));
     multiplySelected(centroids, count);
     VectorBounds.storeGaps(rows, bounds, slot, count);
+    for (int index = 0; index < labelCount; index++) {
+      bounds.entries[labels[index]] = 0;
+    }
     // Lower thresholds keep every bound valid.
-    computeDistanceLimits(centroids, -1, bounds.references[slot]);
+    computeDistanceLimits(centroids, -1, bounds.references, slot * panels.length * WIDTH);
     bounds.modelIds[slot] = netDrifts.getModelId();
-    return count;
+    return labelCount + count;
   }
 
   private int findFailures(
       EncodedCentroids centroids, NetDrifts netDrifts, GroupBounds bounds, int rebasedSlot) {
-    computeDistanceLimits(centroids, 1, distanceLimits);
+    int rowCount = panels.length * WIDTH;
+    computeDistanceLimits(centroids, 1, distanceLimits, 0);
     for (int slot = 0; slot < GroupBounds.SLOT_COUNT; slot++) {
       int age = netDrifts.findAge(bounds.modelIds[slot]);
-      float growth =
+      growths[slot] =
           age < 0
               ? Float.POSITIVE_INFINITY
-              : VectorScores.computeMaxRise(bounds.references[slot], distanceLimits);
-      Arrays.fill(growthBits, slot * LANES, (slot + 1) * LANES, Float.floatToRawIntBits(growth));
+              : VectorScores.computeMaxRise(
+                  bounds.references, slot * rowCount, distanceLimits, rowCount);
       drifts[slot] = netDrifts.getEntries(Math.max(0, age));
     }
-    bounds.prefetchLevels();
-    return VectorBounds.findFailures(this, bounds, rebasedSlot, centroids.capacity);
+    int count = VectorBounds.findFailures(this, bounds, rebasedSlot, centroids.capacity);
+    for (int index = 0; index < labelCount; index++) {
+      int vector = labels[index] / LANES;
+      int labelBit = rows.failureMasks[vector] & (1 << (labels[index] & (LANES - 1)));
+      rows.failureMasks[vector] ^= labelBit;
+      count -= Integer.bitCount(labelBit);
+    }
+    return count;
   }
 
   /** Adds |x|^2 to each threshold, rounded up if {@code sign} is 1, and down if it is -1. */
-  private void computeDistanceLimits(EncodedCentroids centroids, int sign, float[] limits) {
+  private void computeDistanceLimits(
+      EncodedCentroids centroids, int sign, float[] limits, int offset) {
     for (int index = 0; index < panels.length; index++) {
       VectorScores.addSquaredNorms(
-          batches[index], panels[index], sign, centroids.roundingMargin, limits, index * WIDTH);
+          batches[index],
+          panels[index],
+          sign,
+          centroids.roundingMargin,
+          limits,
+          offset + index * WIDTH);
     }
   }
 
@@ -142,13 +180,12 @@ public final class GroupScreen {
         multiplier.multiplyRows(
             centroids, rows, fromIndex, rowCount, batch.buffer, rows.productAddress);
         long negativeRows =
-            VectorGaps.lowerLaneMinima(batch, panels[index], fromIndex, rowCount, index == 0);
+            VectorGaps.computeGaps(batch, panels[index], fromIndex, rowCount, index, panels.length);
         if (negativeRows != 0) {
           batch.reserveCandidates();
           VectorScores.addCandidates(batch, panels[index], centroids, fromIndex, negativeRows);
         }
       }
-      VectorGaps.reduceRows(rows, fromIndex, rowCount);
     }
   }
 }

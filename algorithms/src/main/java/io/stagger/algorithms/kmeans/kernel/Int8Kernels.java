@@ -51,7 +51,7 @@ final class Int8Kernels {
   void multiplyRows(int rowCount, RowBatch rows, PanelBuffer panel, long productAddress) {
     OneDnn.executeKernel(
         kernels[(rowCount - 1) / ROW_STEP],
-        rows.rowAddress,
+        rows.loadedAddress,
         panel.address,
         productAddress,
         rows.workspaceAddress);

@@ -56,6 +56,9 @@ public sealed interface Multiplier
    */
   void encodeColumns(PanelEncoder source, boolean isRow, Panel target);
 
+  /** Stores one column of {@code panel} as a row of {@code target}. */
+  void storeRow(Panel panel, int column, EncodedCentroids target, int row);
+
   /** Prepares {@code rowCount} of the selected centroids, from {@code fromIndex} on. */
   default void loadRows(EncodedCentroids centroids, RowBatch rows, int fromIndex, int rowCount) {}
 

@@ -17,7 +17,7 @@ public final class NetDrifts {
 
   static final long NO_MODEL = Long.MIN_VALUE;
 
-  /** Times the norm of a step, covers its float32 roundings and those of 8 additions. */
+  /** Times the norm of a step, covers its float32 roundings and those of its additions. */
   private static final float STEP_MARGIN = 0x1p-18f;
 
   private static final float SPARE_MARGIN = 0x1p-20f;

@@ -31,6 +31,9 @@ final class RowBatch {
   /** The gathered rows, or a multiplier's intermediate values. */
   final long rowAddress;
 
+  /** Where the rows of the next int8 product are: gathered, or in place if consecutive. */
+  long loadedAddress;
+
   final long productAddress;
   final long remainderProductAddress;
 

@@ -38,15 +38,14 @@ final class VectorBounds {
       GroupScreen screen, GroupBounds bounds, int rebasedSlot, int centroidCount) {
     short[] entries = bounds.entries;
     int[] failureMasks = screen.rows.failureMasks;
-    int[] growths = screen.growthBits;
+    int growth0 = Float.floatToRawIntBits(screen.growths[0]);
+    int growth1 = Float.floatToRawIntBits(screen.growths[1]);
+    int growth2 = Float.floatToRawIntBits(screen.growths[2]);
+    int growth3 = Float.floatToRawIntBits(screen.growths[3]);
     int[] drifts0 = screen.drifts[0];
     int[] drifts1 = screen.drifts[1];
     int[] drifts2 = screen.drifts[2];
     int[] drifts3 = screen.drifts[3];
-    int[] drifts4 = screen.drifts[4];
-    int[] drifts5 = screen.drifts[5];
-    int[] drifts6 = screen.drifts[6];
-    int[] drifts7 = screen.drifts[7];
     int baseBits = bounds.baseBits;
     float maxNorm = screen.maxNorm;
     int vectorCount = Math.ceilDiv(centroidCount, LANES);
@@ -60,35 +59,19 @@ final class VectorBounds {
                       .convertShape(VectorOperators.S2I, INTS, 0));
       VectorMask<Integer> bit0 = oldEntries.and(1).compare(NE, 0);
       VectorMask<Integer> bit1 = oldEntries.and(2).compare(NE, 0);
-      VectorMask<Integer> bit2 = oldEntries.and(4).compare(NE, 0);
-      IntVector lowDrifts =
+      IntVector drifts =
           IntVector.fromArray(INTS, drifts0, first)
               .blend(IntVector.fromArray(INTS, drifts1, first), bit0)
               .blend(
                   IntVector.fromArray(INTS, drifts2, first)
                       .blend(IntVector.fromArray(INTS, drifts3, first), bit0),
                   bit1);
-      IntVector highDrifts =
-          IntVector.fromArray(INTS, drifts4, first)
-              .blend(IntVector.fromArray(INTS, drifts5, first), bit0)
+      IntVector growths =
+          IntVector.broadcast(INTS, growth0)
+              .blend(IntVector.broadcast(INTS, growth1), bit0)
               .blend(
-                  IntVector.fromArray(INTS, drifts6, first)
-                      .blend(IntVector.fromArray(INTS, drifts7, first), bit0),
-                  bit1);
-      IntVector drifts = lowDrifts.blend(highDrifts, bit2);
-      IntVector lowGrowths =
-          IntVector.fromArray(INTS, growths, 0)
-              .blend(IntVector.fromArray(INTS, growths, LANES), bit0)
-              .blend(
-                  IntVector.fromArray(INTS, growths, 2 * LANES)
-                      .blend(IntVector.fromArray(INTS, growths, 3 * LANES), bit0),
-                  bit1);
-      IntVector highGrowths =
-          IntVector.fromArray(INTS, growths, 4 * LANES)
-              .blend(IntVector.fromArray(INTS, growths, 5 * LANES), bit0)
-              .blend(
-                  IntVector.fromArray(INTS, growths, 6 * LANES)
-                      .blend(IntVector.fromArray(INTS, growths, 7 * LANES), bit0),
+                  IntVector.broadcast(INTS, growth2)
+                      .blend(IntVector.broadcast(INTS, growth3), bit0),
                   bit1);
       IntVector levels = oldEntries.lanewise(ASHR, SLOT_BITS);
       IntVector gapBits =
@@ -98,7 +81,7 @@ final class VectorBounds {
               .reinterpretAsFloats()
               .add(drifts.and(0xffff0000).reinterpretAsFloats())
               .sub(drifts.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().mul(maxNorm))
-              .sub(lowGrowths.blend(highGrowths, bit2).reinterpretAsFloats())
+              .sub(growths.reinterpretAsFloats())
               .reinterpretAsInts();
       int mask = (int) gapBits.min(levels).compare(LE, 0).toLong();
       failureMasks[vector] = mask;

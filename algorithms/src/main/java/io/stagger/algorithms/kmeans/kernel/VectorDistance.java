@@ -9,7 +9,7 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 
-/** Unblocked distances. {@link DistanceEstimator} bounds the error of the float32 one. */
+/** Loops over single rows. {@link DistanceEstimator} bounds the error of the float32 distance. */
 public final class VectorDistance {
   private VectorDistance() {}
 
@@ -52,6 +52,38 @@ public final class VectorDistance {
     for (int index = vectorEnd; index < squares.length; index++) {
       double difference = (double) point[index] - centroids[offset + index];
       squares[index] = difference * difference;
+    }
+  }
+
+  /** Returns the dot product of {@code right} and {@code left[offset...]} times {@code scale}. */
+  public static float computeDotProduct(float[] left, int offset, float scale, float[] right) {
+    int vectorEnd = right.length & -LANES;
+    FloatVector sums = FloatVector.zero(FLOATS);
+    for (int index = 0; index < vectorEnd; index += LANES) {
+      sums =
+          FloatVector.fromArray(FLOATS, left, offset + index)
+              .mul(scale)
+              .mul(FloatVector.fromArray(FLOATS, right, index))
+              .add(sums);
+    }
+    float sum = 0;
+    for (int index = vectorEnd; index < right.length; index++) {
+      sum += left[offset + index] * scale * right[index];
+    }
+    return sum + FloatVector.zero(FLOATS).add(sums).reduceLanes(VectorOperators.ADD);
+  }
+
+  /** Adds {@code source[offset...]} times {@code factor} to {@code target}. */
+  public static void addMultiple(float[] source, int offset, float factor, float[] target) {
+    int vectorEnd = target.length & -LANES;
+    for (int index = 0; index < vectorEnd; index += LANES) {
+      FloatVector.fromArray(FLOATS, source, offset + index)
+          .mul(factor)
+          .add(FloatVector.fromArray(FLOATS, target, index))
+          .intoArray(target, index);
+    }
+    for (int index = vectorEnd; index < target.length; index++) {
+      target[index] += source[offset + index] * factor;
     }
   }
 

@@ -47,6 +47,13 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
   }
 
   @Override
+  public void storeRow(Panel panel, int column, EncodedCentroids target, int row) {
+    for (int word = 0; word < dimensionCount; word++) {
+      target.floatWords[row * target.rowLength + word] = panel.words[word * WIDTH + column];
+    }
+  }
+
+  @Override
   public void multiplyRows(
       EncodedCentroids centroids,
       RowBatch rows,
@@ -75,7 +82,7 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
       int lastIndex,
       long panelAddress,
       long productAddress) {
-    int[] words = centroids.words;
+    int[] words = centroids.floatWords;
     int offset0 = selected[index] * centroids.rowLength;
     int offset1 = selected[Math.min(index + 1, lastIndex)] * centroids.rowLength;
     int offset2 = selected[Math.min(index + 2, lastIndex)] * centroids.rowLength;

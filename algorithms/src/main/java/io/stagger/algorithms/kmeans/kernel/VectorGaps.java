@@ -30,11 +30,28 @@ final class VectorGaps {
   private VectorGaps() {}
 
   /**
-   * Lowers one vector of minima for each row of products, or sets it if {@code isFirstPanel}.
+   * Takes the products of one panel of a group, and sets {@link RowBatch#gapBits} after the last.
    * Returns a bit for each row with a negative gap in {@code panel}.
    */
-  static long lowerLaneMinima(
-      ScoreBatch batch, Panel panel, int fromIndex, int rowCount, boolean isFirstPanel) {
+  static long computeGaps(
+      ScoreBatch batch, Panel panel, int fromIndex, int rowCount, int panelIndex, int panelCount) {
+    long negativeRows =
+        lowerLaneMinima(batch, panel, fromIndex, rowCount, panelIndex == 0, panelCount > 1);
+    if (panelIndex < panelCount - 1) {
+      return negativeRows;
+    }
+    long groupNegativeRows = reduceRows(batch.rows, fromIndex, rowCount);
+    return panelCount > 1 ? negativeRows : groupNegativeRows;
+  }
+
+  /** Lowers or sets one vector of minima for each row. Returns 0 unless it {@code testsSigns}. */
+  private static long lowerLaneMinima(
+      ScoreBatch batch,
+      Panel panel,
+      int fromIndex,
+      int rowCount,
+      boolean isFirstPanel,
+      boolean testsSigns) {
     float[] factors = batch.rows.factors;
     float[] bases = batch.rows.bases;
     long minimaAddress = batch.rows.minimaAddress & ADDRESS_MASK;
@@ -74,7 +91,9 @@ final class VectorGaps {
                 .reinterpretAsInts()
                 .min(rightScores.sub(rightThresholds).reinterpretAsInts());
         long target = minimaAddress + row * (long) VECTOR_BYTES;
-        negativeRows |= (-minima.lt(0).toLong() >>> (Long.SIZE - 1)) << row;
+        if (testsSigns) {
+          negativeRows |= (-minima.lt(0).toLong() >>> (Long.SIZE - 1)) << row;
+        }
         if (!isFirstPanel || (WIDTH > 2 * LANES && left > 0)) {
           minima
               .min(IntVector.fromMemorySegment(INTS, MEMORY, target, ORDER))
@@ -87,8 +106,8 @@ final class VectorGaps {
     return negativeRows;
   }
 
-  /** Sets {@link RowBatch#gapBits} from the minima. */
-  static void reduceRows(RowBatch rows, int fromIndex, int rowCount) {
+  /** Sets {@link RowBatch#gapBits} from the minima. Returns a bit for each negative one. */
+  private static long reduceRows(RowBatch rows, int fromIndex, int rowCount) {
     long address = rows.minimaAddress & ADDRESS_MASK;
     int nodeCount = rowCount;
     for (int distance = 1; distance < LANES; distance *= 2) {
@@ -105,9 +124,13 @@ final class VectorGaps {
             .intoMemorySegment(MEMORY, address + node * (long) VECTOR_BYTES, ORDER);
       }
     }
+    long negativeRows = 0;
     for (int node = 0; node < nodeCount; node++) {
-      IntVector.fromMemorySegment(INTS, MEMORY, address + node * (long) VECTOR_BYTES, ORDER)
-          .intoArray(rows.gapBits, fromIndex + node * LANES);
+      IntVector bits =
+          IntVector.fromMemorySegment(INTS, MEMORY, address + node * (long) VECTOR_BYTES, ORDER);
+      bits.intoArray(rows.gapBits, fromIndex + node * LANES);
+      negativeRows |= bits.lt(0).toLong() << (node * LANES);
     }
+    return negativeRows & ((1L << rowCount) - 1);
   }
 }

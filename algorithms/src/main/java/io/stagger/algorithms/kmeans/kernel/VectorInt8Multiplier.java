@@ -9,6 +9,7 @@ import static io.stagger.algorithms.kmeans.kernel.VectorShapes.MEMORY;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ORDER;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.VECTOR_BYTES;
 
+import java.lang.foreign.ValueLayout;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import jdk.incubator.vector.FloatVector;
@@ -75,21 +76,39 @@ final class VectorInt8Multiplier implements Multiplier {
   }
 
   @Override
+  public void storeRow(Panel panel, int column, EncodedCentroids target, int row) {
+    long address = target.digits.address() + (long) row * target.rowLength * Integer.BYTES;
+    for (int word = 0; word < wordCount; word++) {
+      MEMORY.set(
+          ValueLayout.JAVA_INT_UNALIGNED,
+          (address & ADDRESS_MASK) + (long) word * Integer.BYTES,
+          panel.words[word * WIDTH + column]);
+    }
+  }
+
+  @Override
   public void loadRows(EncodedCentroids centroids, RowBatch rows, int fromIndex, int rowCount) {
-    int[] words = centroids.words;
-    int rowLength = centroids.rowLength;
-    long address = rows.rowAddress;
+    int[] selected = rows.selected;
+    long rowBytes = (long) centroids.rowLength * Integer.BYTES;
+    long digitAddress = centroids.digits.address();
+    // Labels and candidates, which are selected at index 0, are in no order.
+    if (fromIndex > 0 && selected[fromIndex + rowCount - 1] - selected[fromIndex] < rowCount) {
+      rows.loadedAddress = digitAddress + selected[fromIndex] * rowBytes;
+      return;
+    }
+    rows.loadedAddress = rows.rowAddress;
+    long target = rows.rowAddress;
     for (int index = fromIndex; index < fromIndex + rowCount; index++) {
-      int word = rows.selected[index] * rowLength;
-      int endWord = word + rowLength;
+      long distance = digitAddress + selected[index] * rowBytes - target;
+      long endAddress = target + rowBytes;
       do {
-        long target = address & ADDRESS_MASK;
-        IntVector.fromArray(INTS, words, word).intoMemorySegment(MEMORY, target, ORDER);
-        IntVector.fromArray(INTS, words, word + LANES)
-            .intoMemorySegment(MEMORY, target + VECTOR_BYTES, ORDER);
-        address += 2L * VECTOR_BYTES;
-        word += 2 * LANES;
-      } while (word != endWord);
+        long source = (target + distance) & ADDRESS_MASK;
+        IntVector.fromMemorySegment(INTS, MEMORY, source, ORDER)
+            .intoMemorySegment(MEMORY, target & ADDRESS_MASK, ORDER);
+        IntVector.fromMemorySegment(INTS, MEMORY, source + VECTOR_BYTES, ORDER)
+            .intoMemorySegment(MEMORY, (target & ADDRESS_MASK) + VECTOR_BYTES, ORDER);
+        target += 2L * VECTOR_BYTES;
+      } while (target != endAddress);
     }
   }
 

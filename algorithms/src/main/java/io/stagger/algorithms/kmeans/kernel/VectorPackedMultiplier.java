@@ -105,8 +105,8 @@ record VectorPackedMultiplier(int dimensionCount) implements Multiplier {
         .intoArray(target.scales, column);
   }
 
-  /** Returns one of {@link EncodedCentroids#packedRows}. */
-  double[] packColumn(Panel panel, int column) {
+  @Override
+  public void storeRow(Panel panel, int column, EncodedCentroids target, int rowIndex) {
     double[] row = new double[getWordCount()];
     for (int word = 0; word < row.length; word++) {
       for (int shift = 0; shift < DIGITS_PER_WORD * DIGIT_BITS; shift += DIGIT_BITS) {
@@ -114,7 +114,7 @@ record VectorPackedMultiplier(int dimensionCount) implements Multiplier {
         row[word] = row[word] / (1 << BASE_BITS) + digit;
       }
     }
-    return row;
+    target.packedRows[rowIndex] = row;
   }
 
   /** Each vector of words becomes one of its even columns and one of its odd columns. */

@@ -9,7 +9,6 @@ import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.MEMORY;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ORDER;
 
-import java.lang.foreign.ValueLayout;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
@@ -32,26 +31,6 @@ final class VectorScores {
 
   private VectorScores() {}
 
-  /** Sets each column's threshold from its product with the row of the same index. */
-  static void setThresholds(ScoreBatch batch, Panel panel, EncodedCentroids centroids) {
-    float pointMargin = POINT_MARGIN * centroids.roundingMargin * panel.maxNorm * panel.maxNorm;
-    float centroidMargin = CENTROID_MARGIN * centroids.roundingMargin;
-    for (int column = 0; column < WIDTH; column++) {
-      int centroid = batch.labels[column];
-      long address = batch.rows.productAddress + column * (ROW_BYTES + Integer.BYTES);
-      int product = MEMORY.get(ValueLayout.JAVA_INT_UNALIGNED, address & ADDRESS_MASK);
-      float norm = centroids.norms[centroid];
-      float score =
-          (panel.scales[column] * product + panel.offsets[column]) * centroids.factors[centroid]
-              + centroids.squaredNorms[centroid];
-      float error =
-          2
-              * (panel.residuals[column] * norm
-                  + panel.norms[column] * centroids.residuals[centroid]);
-      batch.thresholds[column] = score + error + (centroidMargin * norm * norm + pointMargin);
-    }
-  }
-
   /**
    * Appends the multiplied rows in {@code rowMask} to the candidates, and lowers the thresholds.
    */
@@ -63,9 +42,6 @@ final class VectorScores {
     for (long mask = rowMask; mask != 0; mask &= mask - 1) {
       int row = Long.numberOfTrailingZeros(mask);
       int centroid = batch.rows.selected[fromIndex + row];
-      if (centroids.isDuplicate[centroid]) {
-        continue;
-      }
       long address = (batch.rows.productAddress + row * ROW_BYTES) & ADDRESS_MASK;
       float norm = centroids.norms[centroid];
       FloatVector doubleNorm = FloatVector.broadcast(FLOATS, 2 * norm);
@@ -95,7 +71,8 @@ final class VectorScores {
             .intoArray(batch.thresholds, column);
         scores.sub(errors).intoArray(batch.candidateScores, count * WIDTH + column);
       }
-      batch.candidates[count++] = centroid;
+      batch.candidates[count] = centroid;
+      count += centroids.isDuplicate[centroid] ? 0 : 1;
     }
     batch.candidateCount = count;
   }
@@ -211,16 +188,26 @@ final class VectorScores {
     }
   }
 
-  /** Returns the largest increase of any of {@code oldValues}, with a spare margin of 2^-20. */
-  static float computeMaxRise(float[] oldValues, float[] newValues) {
-    FloatVector rises = FloatVector.broadcast(FLOATS, Float.NEGATIVE_INFINITY);
-    for (int column = 0; column < oldValues.length; column += LANES) {
-      FloatVector differences =
+  /**
+   * Returns the largest increase of any of {@code oldValues[offset...]}, with a spare margin of
+   * 2^-20.
+   */
+  static float computeMaxRise(float[] oldValues, int offset, float[] newValues, int count) {
+    // With their other bits flipped, negative floats compare as integers, which is much faster.
+    IntVector ranks = IntVector.broadcast(INTS, Integer.MIN_VALUE);
+    for (int column = 0; column < count; column += LANES) {
+      IntVector bits =
           FloatVector.fromArray(FLOATS, newValues, column)
-              .sub(FloatVector.fromArray(FLOATS, oldValues, column));
-      rises = differences.blend(rises, differences.compare(VectorOperators.LT, rises));
+              .sub(FloatVector.fromArray(FLOATS, oldValues, offset + column))
+              .reinterpretAsInts();
+      ranks =
+          bits.lanewise(VectorOperators.ASHR, 31)
+              .lanewise(VectorOperators.LSHR, 1)
+              .lanewise(VectorOperators.XOR, bits)
+              .max(ranks);
     }
-    float rise = FloatVector.zero(FLOATS).add(rises).reduceLanes(VectorOperators.MAX);
+    int rank = IntVector.zero(INTS).or(ranks).reduceLanes(VectorOperators.MAX);
+    float rise = Float.intBitsToFloat(rank ^ (rank >> 31 >>> 1));
     return rise + 0x1p-19f * Math.abs(rise);
   }
 }

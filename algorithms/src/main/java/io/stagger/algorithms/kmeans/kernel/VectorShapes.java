@@ -67,7 +67,6 @@ final class VectorShapes {
 
     var _ = IntVector.zero(INTS).lanewise(VectorOperators.LSHL, 1).reduceLanes(VectorOperators.MIN);
     var _ = IntVector.zero(INTS).or(1).reduceLanes(VectorOperators.MAX);
-    var _ = floats.reduceLanes(VectorOperators.MAX);
   }
 
   private VectorShapes() {}

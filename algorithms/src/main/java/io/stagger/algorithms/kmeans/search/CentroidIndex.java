@@ -30,6 +30,12 @@ final class CentroidIndex {
   /** Released once the drifts are complete. */
   private volatile @Nullable CentroidIndex previous;
 
+  /** The encoding of an evicted index, until this one has taken over its memory. */
+  private @Nullable EncodedCentroids retiredEncoding;
+
+  /** The running searches. Guarded by the {@link SearchContext}. */
+  int userCount;
+
   private record Encoding(EncodedCentroids centroids, SharedTask task) {}
 
   /** {@code previous} must have as many centroids. */
@@ -37,11 +43,13 @@ final class CentroidIndex {
       long modelId,
       Centroids centroids,
       @Nullable CentroidIndex previous,
+      @Nullable EncodedCentroids retiredEncoding,
       float[] origin,
       DistanceEstimator estimator) {
     this.modelId = modelId;
     this.centroids = centroids;
     this.previous = previous;
+    this.retiredEncoding = retiredEncoding;
     int count = centroids.getCount();
     isDuplicate = centroids.findDuplicateRows();
     drifts =
@@ -82,8 +90,13 @@ final class CentroidIndex {
               _ ->
                   new Encoding(
                       new EncodedCentroids(
-                          isDuplicate, centroids.getDimensionCount(), multiplier, hasRemainders),
+                          isDuplicate,
+                          centroids.getDimensionCount(),
+                          multiplier,
+                          hasRemainders,
+                          retiredEncoding),
                       createTask()));
+      retiredEncoding = null;
     }
     encoding
         .task()
@@ -93,6 +106,11 @@ final class CentroidIndex {
                 .encodeRange(
                     centroids.getValues(), chunk * CHUNK_SIZE, getChunkEnd(chunk), encoder));
     return encoding.centroids();
+  }
+
+  synchronized @Nullable EncodedCentroids findEncoding(Multiplier multiplier) {
+    Encoding encoding = encodings.get(multiplier);
+    return encoding == null ? null : encoding.centroids();
   }
 
   private SharedTask createTask() {

@@ -36,7 +36,9 @@ public final class PartitionSearch {
     OFF,
     /** It keeps bounds, but the labels so far say little about the rows. */
     UNSORTED,
-    /** It also sorts the rows into coherent panels, when it first has no useful bounds. */
+    /** It also sorts the rows into coherent groups, if it has no useful bounds. */
+    PRESORTED,
+    /** The same, but the order is final. */
     SORTED
   }
 
@@ -105,7 +107,7 @@ public final class PartitionSearch {
       return 0;
     }
     boolean isPruned = pruning != Pruning.OFF && context.shape.canPrune();
-    CentroidIndex index = context.getIndex(modelId, centroids, isPruned, rows);
+    CentroidIndex index = context.acquireIndex(modelId, centroids, isPruned, rows);
     SearchScratch scratch = context.acquireScratch(rows);
     Pass pass = new Pass(index, scratch);
     pass.prepareCaches(isPruned ? pruning : Pruning.OFF);
@@ -115,11 +117,13 @@ public final class PartitionSearch {
         multiplier = context.floatMultiplier;
         cachedPanels.clear();
         context.releaseScratch(scratch);
+        context.releaseIndex(index);
         return updateLabels(modelId, centroids, pruning);
       }
     }
     hasLabels = true;
     context.releaseScratch(scratch);
+    context.releaseIndex(index);
     return (double) pass.scoreCount / order.length / centroids.getCount();
   }
 
@@ -210,7 +214,7 @@ public final class PartitionSearch {
       bounds = pruning == Pruning.OFF ? null : findBounds();
       findPanels();
       boolean isTiled = rows.getDimensionCount() <= RowOrder.MAX_TILED_DIMENSION_COUNT;
-      boolean canSort = isTiled || (pruning == Pruning.SORTED && hasLabels);
+      boolean canSort = isTiled || (pruning != Pruning.UNSORTED && hasLabels);
       if (bounds == null || isSorted || !canSort || centroidCount <= 4 * Panel.MAX_WIDTH) {
         return;
       }
@@ -220,7 +224,7 @@ public final class PartitionSearch {
         return;
       }
       Arrays.fill(bounds, null);
-      isSorted = true;
+      isSorted = isTiled || pruning == Pruning.SORTED;
       if (isTiled) {
         RowOrder.sortByPosition(rows, order);
         hasPanels = false;
@@ -231,7 +235,7 @@ public final class PartitionSearch {
 
     private int countFailures(int group, GroupBounds groupBounds) {
       loadGroup(group);
-      screen.scoreLabels(encoding);
+      screen.screenLabels(encoding);
       return screen.countFailures(encoding, index.getDrifts(), groupBounds);
     }
 
@@ -239,10 +243,13 @@ public final class PartitionSearch {
       float[] scores = new float[order.length];
       for (int group = 0; group < groupCount; group++) {
         loadGroup(group);
-        screen.scoreLabels(encoding);
+        screen.screenLabels(encoding);
         screen.copyThresholds(scores, group * groupRowCount);
       }
-      int[] newIndexes = RowOrder.sortByScore(scores);
+      int[] newIndexes =
+          context.shape.sortsByLabel()
+              ? RowOrder.sortByScoreAndLabel(scores, groupRowCount, createBisection())
+              : RowOrder.sortByScore(scores);
       int[] oldOrder = order.clone();
       for (int oldIndex = 0; oldIndex < order.length; oldIndex++) {
         order[newIndexes[oldIndex]] = oldOrder[oldIndex];
@@ -251,6 +258,12 @@ public final class PartitionSearch {
       if (hasPanels) {
         Panel.permuteColumns(panels, newIndexes, multiplier);
       }
+    }
+
+    private CentroidBisection createBisection() {
+      int[] columnLabels = Arrays.stream(order).map(row -> labels[row]).toArray();
+      return new CentroidBisection(
+          index.centroids, context.estimator.scale(), columnLabels, groupRowCount);
     }
 
     private void findPanels() {
@@ -284,7 +297,7 @@ public final class PartitionSearch {
           groupBounds = new GroupBounds(centroidCount, getRowCount(group), typicalScore);
           bounds[group] = groupBounds;
         }
-        screen.scoreLabels(encoding);
+        screen.screenLabels(encoding);
         count = screen.screenFailures(encoding, index.getDrifts(), groupBounds);
       }
       scoreCount += (long) count * getRowCount(group);

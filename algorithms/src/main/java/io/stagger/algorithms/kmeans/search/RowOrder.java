@@ -4,7 +4,7 @@ import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.kernel.Panel;
 import java.util.Arrays;
 
-/** Orders rows so that panels prune well. A panel's gap is that of its worst point. */
+/** Orders rows so that groups prune well. A group's gap is that of its worst point. */
 final class RowOrder {
   /** Up to this many dimensions, a panel can cover a small part of the space. */
   static final int MAX_TILED_DIMENSION_COUNT = 6;
@@ -42,6 +42,22 @@ final class RowOrder {
     return bands;
   }
 
+  /** Is {@link #sortByScore}, with bands of whole groups that {@code bisection} orders. */
+  static int[] sortByScoreAndLabel(float[] scores, int groupRowCount, CentroidBisection bisection) {
+    long[] keys = new long[scores.length];
+    Arrays.setAll(keys, column -> createKey(scores[column], column));
+    Arrays.sort(keys);
+    int bandLength = Math.ceilDiv(keys.length, BAND_COUNT * groupRowCount) * groupRowCount;
+    for (int first = 0; first < keys.length; first += bandLength) {
+      bisection.sortRange(keys, first, Math.min(keys.length, first + bandLength));
+    }
+    int[] newIndexes = new int[keys.length];
+    for (int index = 0; index < keys.length; index++) {
+      newIndexes[(int) keys[index]] = index;
+    }
+    return newIndexes;
+  }
+
   /** Cuts the rows into slabs along the first dimension, each slab along the second, and so on. */
   static void sortByPosition(PointRows rows, int[] order) {
     float[] point = new float[rows.getDimensionCount()];
@@ -63,7 +79,8 @@ final class RowOrder {
     copyRows(keys, order);
   }
 
-  private static long createKey(float value, int row) {
+  /** Returns a key that sorts by {@code value}, and has {@code row} in its low half. */
+  static long createKey(float value, int row) {
     int bits = Float.floatToRawIntBits(value);
     return ((long) (bits ^ (bits >> 31 >>> 1)) << Integer.SIZE) | row;
   }

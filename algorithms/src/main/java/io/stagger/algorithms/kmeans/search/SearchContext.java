@@ -3,6 +3,7 @@ package io.stagger.algorithms.kmeans.search;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.kernel.DistanceEstimator;
+import io.stagger.algorithms.kmeans.kernel.EncodedCentroids;
 import io.stagger.algorithms.kmeans.kernel.GroupScreen;
 import io.stagger.algorithms.kmeans.kernel.Multiplier;
 import io.stagger.algorithms.kmeans.kernel.PanelEncoder;
@@ -59,7 +60,7 @@ public final class SearchContext {
   }
 
   /** A new index that {@code hasHistory} continues the drifts of the latest earlier model. */
-  synchronized CentroidIndex getIndex(
+  synchronized CentroidIndex acquireIndex(
       long modelId, Centroids centroids, boolean hasHistory, PointRows rows) {
     CentroidIndex index =
         indexes.stream().filter(cached -> cached.modelId == modelId).findAny().orElse(null);
@@ -72,14 +73,23 @@ public final class SearchContext {
               .filter(cached -> cached.modelId < modelId)
               .max(Comparator.comparingLong(cached -> cached.modelId))
               .orElse(indexes.peekFirst());
+      EncodedCentroids retired = null;
       if (indexes.size() == MAX_INDEX_COUNT) {
-        indexes.remove(indexes.getLast().equals(previous) ? indexes.getFirst() : indexes.getLast());
+        CentroidIndex evicted =
+            indexes.getLast().equals(previous) ? indexes.removeFirst() : indexes.removeLast();
+        retired = evicted.userCount == 0 ? evicted.findEncoding(fastestMultiplier) : null;
       }
       index =
-          new CentroidIndex(modelId, centroids, hasHistory ? previous : null, origin, estimator);
+          new CentroidIndex(
+              modelId, centroids, hasHistory ? previous : null, retired, origin, estimator);
     }
     indexes.addFirst(index);
+    index.userCount++;
     return index;
+  }
+
+  synchronized void releaseIndex(CentroidIndex index) {
+    index.userCount--;
   }
 
   synchronized SearchScratch acquireScratch(PointRows rows) {

@@ -1,5 +1,6 @@
 package io.stagger.algorithms.kmeans.search;
 
+import io.stagger.algorithms.kmeans.kernel.GroupBounds;
 import io.stagger.algorithms.kmeans.kernel.GroupScreen;
 import io.stagger.algorithms.kmeans.kernel.Panel;
 
@@ -12,10 +13,13 @@ public record SearchShape(int centroidCount, int dimensionCount) {
   private static final int MIN_PRUNED_COUNT = 2 * Panel.MAX_WIDTH;
 
   /** A group's labels are always multiplied, so they must be a small share of the centroids. */
-  private static final int MIN_CENTROIDS_PER_GROUP_ROW = 24;
+  private static final int MIN_CENTROIDS_PER_GROUP_ROW = 32;
 
   /** Above this many centroid values, float32 rechecks are a small share of a map. */
   private static final int MAX_REFINED_VALUE_COUNT = 1 << 23;
+
+  /** Bounds move with their rows only if each byte spares an unpruned map this many products. */
+  private static final int MIN_PRODUCTS_PER_BOUND_BYTE = 10_000;
 
   /**
    * Returns the number of rows that share their bounds. A larger group prunes less, but has fewer
@@ -30,9 +34,21 @@ public record SearchShape(int centroidCount, int dimensionCount) {
             GroupScreen.MAX_GROUP_ROW_COUNT);
   }
 
+  /** Returns whether an unpruned map costs so much more than a sort that sorts may be thorough. */
+  public boolean sortsByLabel() {
+    return getGroupRowCount() > 2 * Panel.MAX_WIDTH;
+  }
+
   /** Returns whether points and centroids have a second int8 digit. */
   public boolean hasRemainders() {
     return (long) centroidCount * dimensionCount <= MAX_REFINED_VALUE_COUNT;
+  }
+
+  /** Returns whether sending bounds to another worker costs less than computing them there. */
+  public boolean transfersBounds() {
+    long boundBytes = GroupBounds.computeEncodedBytes(centroidCount, getGroupRowCount());
+    return (long) centroidCount * dimensionCount * getGroupRowCount()
+        >= MIN_PRODUCTS_PER_BOUND_BYTE * boundBytes;
   }
 
   boolean canPrune() {

@@ -64,7 +64,8 @@ class ScoreBatchTest {
       encoder.setColumn(column, points, column * dimensionCount);
     }
     encoder.encodePanel(multiplier, false, panel);
-    var encoding = new EncodedCentroids(new boolean[WIDTH], dimensionCount, multiplier, false);
+    var encoding =
+        new EncodedCentroids(new boolean[WIDTH], dimensionCount, multiplier, false, null);
     encoding.encodeRange(centroids, 0, WIDTH, encoder);
     GroupScreen screen = new GroupScreen(WIDTH, dimensionCount);
     screen.loadGroup(new Panel[] {panel}, multiplier);

@@ -1,0 +1,198 @@
+package io.stagger.algorithms.kmeans;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.algorithms.kmeans.centroids.Metric;
+import io.stagger.algorithms.kmeans.centroids.PointRows;
+import io.stagger.algorithms.kmeans.kernel.DistanceEstimator;
+import io.stagger.algorithms.kmeans.kernel.Multiplier;
+import io.stagger.algorithms.kmeans.search.CacheBudget;
+import io.stagger.algorithms.kmeans.search.PartitionSearch;
+import io.stagger.algorithms.kmeans.search.PartitionSearch.Pruning;
+import io.stagger.algorithms.kmeans.search.SearchContext;
+import io.stagger.api.points.ExponentRange;
+import io.stagger.reference.kmeans.LloydReference;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Bounds of wide groups, as they age and move between workers with other origins and kernels. */
+class GroupBoundsTest {
+  /** The counts give groups of 32, 64, 128 and 256 rows. */
+  private static final int[] CENTROID_COUNTS = {301, 2051, 4099, 8195};
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("kmeans.seedCount", 24));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesReferenceWhileBoundsMoveBetweenWorkers(int seed) {
+    Random random = new Random(17L * seed);
+    Distribution distribution = List.of(Distribution.values()).get(seed % 8);
+    int dimensionCount = random.nextInt(7, seed % 3 == 0 ? 70 : 20);
+    float[][] points = sampleRows(distribution, random.nextInt(1, 1400), dimensionCount, random);
+    float[][] model =
+        sampleRows(distribution, CENTROID_COUNTS[(seed + seed / 8) % 4], dimensionCount, random);
+    List<Worker> workers =
+        List.of(new Worker(points, model, false), new Worker(points, model, true));
+    int owner = 0;
+    PartitionSearch search = workers.get(owner).createSearch();
+
+    for (int round = 0; round < 12; round++) {
+      if (random.nextInt(3) == 0) {
+        owner ^= 1;
+        search = workers.get(owner).takeOver(search);
+      }
+      if (random.nextInt(5) > 0) {
+        workers.get(owner ^ 1).observeModel(round, model);
+      }
+      search.updateLabels(
+          round,
+          KMeansFixture.createCentroids(model),
+          round < 2 ? Pruning.PRESORTED : Pruning.SORTED);
+
+      assertThat(search.getLabels()).isEqualTo(computeExpectedLabels(points, model));
+      model = moveCentroids(model, points, random);
+    }
+  }
+
+  @Test
+  void prunesAtOnceOnTheWorkerThatReceivesBounds() {
+    Random random = new Random(1);
+    float[][] points = sampleRows(Distribution.GAUSSIAN, 600, 50, random);
+    float[][] model = sampleRows(Distribution.GAUSSIAN, 8200, 50, random);
+    Worker victim = new Worker(points, model, false);
+    Worker thief = new Worker(points, model, true);
+    PartitionSearch search = searchUntilSorted(victim, points, model);
+    thief.observeModel(0, model);
+    float[][] moved = addNoise(model, 1e-3, random);
+
+    PartitionSearch stolen = thief.takeOver(search);
+    double share = stolen.updateLabels(1, KMeansFixture.createCentroids(moved), Pruning.SORTED);
+
+    assertThat(share).isLessThan(0.2);
+    assertThat(stolen.getLabels()).isEqualTo(computeExpectedLabels(points, moved));
+  }
+
+  @Test
+  void keepsBoundsOfCentroidsThatReturn() {
+    Random random = new Random(2);
+    float[][] points = sampleRows(Distribution.GAUSSIAN, 64, 50, random);
+    float[][] model = sampleRows(Distribution.GAUSSIAN, 1500, 50, random);
+    Worker worker = new Worker(points, model, false);
+    PartitionSearch search = searchUntilSorted(worker, points, model);
+    worker.observeModel(1, addNoise(model, 1, random));
+
+    // The length of each centroid's path would fail every bound.
+    double share = search.updateLabels(2, KMeansFixture.createCentroids(model), Pruning.SORTED);
+
+    assertThat(share).isLessThan(0.2);
+  }
+
+  private static PartitionSearch searchUntilSorted(
+      Worker worker, float[][] points, float[][] model) {
+    PartitionSearch search = worker.createSearch();
+    search.suggestLabels(computeExpectedLabels(points, model));
+    assertThat(search.updateLabels(0, KMeansFixture.createCentroids(model), Pruning.SORTED))
+        .isOne();
+    return search;
+  }
+
+  private static final class Worker {
+    private final PointRows rows;
+    private final PointRows otherRows;
+    private final SearchContext context;
+
+    /** The portable worker takes its origin from a centroid, and the other from the points. */
+    Worker(float[][] points, float[][] model, boolean isPortable) {
+      int length = points[0].length;
+      rows = wrapRows(points);
+      otherRows = wrapRows(Arrays.copyOf(isPortable ? model : points, 1));
+      int maxExponent =
+          new KMeansFixture(points)
+              .getDataset()
+              .exponentRange()
+              .union(new KMeansFixture(model).getDataset().exponentRange())
+              .union(new ExponentRange(-149, -70))
+              .maxExponent();
+      context =
+          new SearchContext(
+              model.length,
+              new DistanceEstimator(length, Math.scalb(1f, 50 - maxExponent)),
+              isPortable ? Multiplier.createPortable(length) : Multiplier.createFastest(length),
+              new CacheBudget(Long.MAX_VALUE, 0));
+      if (isPortable) {
+        observeModel(0, model);
+      }
+    }
+
+    PartitionSearch createSearch() {
+      return new PartitionSearch(rows, context);
+    }
+
+    /** Searches other rows, which gives this worker the drifts of {@code model}. */
+    void observeModel(int modelId, float[][] model) {
+      new PartitionSearch(otherRows, context)
+          .updateLabels(modelId, KMeansFixture.createCentroids(model), Pruning.UNSORTED);
+    }
+
+    PartitionSearch takeOver(PartitionSearch source) {
+      ByteBuffer bounds = ByteBuffer.allocate((int) source.computeBoundBytes());
+      source.writeBounds(bounds);
+      PartitionSearch search = createSearch();
+      search.suggestLabels(source.getLabels());
+      if (bounds.flip().hasRemaining()) {
+        search.readBounds(bounds);
+      }
+      return search;
+    }
+  }
+
+  /** A centroid that moves straight at a point uses up all that a bound allows for its drift. */
+  private static float[][] moveCentroids(float[][] model, float[][] points, Random random) {
+    double maxFraction = Math.pow(0.3, random.nextInt(6));
+    float[][] moved = model.clone();
+    for (int centroid = 0; centroid < model.length; centroid += 1 + random.nextInt(20)) {
+      float[] target = points[centroid % points.length];
+      double fraction = random.nextDouble(maxFraction);
+      moved[centroid] = new float[target.length];
+      for (int index = 0; index < target.length; index++) {
+        moved[centroid][index] =
+            (float) ((1 - fraction) * model[centroid][index] + fraction * target[index]);
+      }
+    }
+    return moved;
+  }
+
+  private static float[][] addNoise(float[][] model, double deviation, Random random) {
+    float[][] moved = new float[model.length][model[0].length];
+    for (int centroid = 0; centroid < model.length; centroid++) {
+      for (int index = 0; index < model[centroid].length; index++) {
+        moved[centroid][index] = (float) random.nextGaussian(model[centroid][index], deviation);
+      }
+    }
+    return moved;
+  }
+
+  private static float[][] sampleRows(
+      Distribution distribution, int rowCount, int dimensionCount, Random random) {
+    float[][] rows = new float[rowCount][];
+    Arrays.setAll(rows, _ -> distribution.samplePoint(dimensionCount, random));
+    return rows;
+  }
+
+  private static PointRows wrapRows(float[][] rows) {
+    float[] values = KMeansFixture.createCentroids(rows).getValues();
+    return PointRows.of(values, rows[0].length, Metric.EUCLIDEAN, "the input");
+  }
+
+  private static int[] computeExpectedLabels(float[][] points, float[][] centroids) {
+    return LloydReference.computeClustering(points, centroids, 0).labels();
+  }
+}
