@@ -7,8 +7,6 @@ import io.stagger.worker.export.ExportStage;
 import io.stagger.worker.fixedpoint.FixedPointStage;
 import io.stagger.worker.fixedpoint.eager.EagerStage;
 import io.stagger.worker.graphimport.GraphImportStage;
-import io.stagger.worker.graphimport.ImportStage;
-import io.stagger.worker.graphimport.JoinStage;
 import io.stagger.worker.graphimport.VertexJoinStage;
 import io.stagger.worker.listing.ListingStage;
 import io.stagger.worker.pointimport.PointImportStage;
@@ -39,15 +37,8 @@ public final class StageFactory {
     boolean graph = assignment.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
     return switch (assignment.getKind()) {
       case STAGE_KIND_IMPORT ->
-          graph
-              ? (assignment.hasGrid()
-                  ? new ImportStage(context, spillDirectory)
-                  : new GraphImportStage(context))
-              : new PointImportStage(context);
-      case STAGE_KIND_JOIN ->
-          assignment.hasGrid()
-              ? new JoinStage(context, spillDirectory)
-              : new VertexJoinStage(context);
+          graph ? new GraphImportStage(context, spillDirectory) : new PointImportStage(context);
+      case STAGE_KIND_JOIN -> new VertexJoinStage(context, spillDirectory);
       case STAGE_KIND_ITERATE ->
           graph ? createFixedPointStage(context) : new ExactRoundStage(context);
       case STAGE_KIND_EXPORT -> ExportStage.createStage(context);

@@ -143,7 +143,9 @@ public final class JobSubmission {
       checkDatasetNameIsFree(spec.getDatasetName());
       return;
     }
-    if (spec.getVertexValuesCount() > 0 && !spec.getWarmStartIsHint()) {
+    // The import of earlier releases passed a hint to iteration in memory.
+    if (spec.getVertexValuesCount() > 0
+        && (!spec.getWarmStartIsHint() || state.getMetadataVersion() >= 1)) {
       addStage(job, StageKind.STAGE_KIND_JOIN);
     }
     addStage(job, StageKind.STAGE_KIND_ITERATE);

@@ -43,7 +43,7 @@ class CoordinatorScenarioTest extends CoordinatorScenario {
 
   @Test
   void refusesAJobThatCannotFitWithTheNumbers() {
-    startCluster(2, 100);
+    startCluster(2, 10_000);
 
     JobView job = awaitEnd(submitJob(workload.createSpec()));
 

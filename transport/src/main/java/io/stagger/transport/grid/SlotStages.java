@@ -12,16 +12,11 @@ public final class SlotStages {
     boolean isGraph = spec.getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
     return !spec.getListingOnly()
         && switch (kind) {
-          case STAGE_KIND_IMPORT ->
-              isGraph ? importsGraphInSlots(spec) : importsPointsInSlots(spec);
-          case STAGE_KIND_JOIN -> importsGraphInSlots(spec);
+          case STAGE_KIND_IMPORT -> isGraph || importsPointsInSlots(spec);
+          case STAGE_KIND_JOIN -> true;
           case STAGE_KIND_ITERATE -> !isGraph || iteratesGraphInSlots(spec);
           case STAGE_KIND_EXPORT, STAGE_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
         };
-  }
-
-  private static boolean importsGraphInSlots(JobSpec spec) {
-    return isSelected(spec, "graph-import");
   }
 
   private static boolean importsPointsInSlots(JobSpec spec) {

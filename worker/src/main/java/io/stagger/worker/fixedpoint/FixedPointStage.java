@@ -10,7 +10,6 @@ import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.dataset.StoredGraphMetadata;
 import io.stagger.worker.dataset.Version1Converter;
-import io.stagger.worker.input.InputListing;
 import io.stagger.worker.runtime.RuntimeStage;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.Placement;
@@ -57,12 +56,9 @@ public final class FixedPointStage extends RuntimeStage {
   }
 
   private static GraphSummary summarizeGraph(StageAssignment assignment) {
-    boolean isHint = assignment.getSpec().getWarmStartIsHint();
-    Manifest manifest = isHint ? assignment.getSource() : assignment.getVertexValues();
+    Manifest manifest = assignment.getVertexValues();
     List<String> names =
-        isHint
-            ? List.of(InputListing.WARM_START)
-            : manifest.getEntriesList().stream().map(ManifestEntry::getRole).distinct().toList();
+        manifest.getEntriesList().stream().map(ManifestEntry::getRole).distinct().toList();
     Map<String, GraphSummary.ValueStatistics> statistics = new HashMap<>();
     for (String name : names) {
       statistics.put(

@@ -43,6 +43,9 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
   private static final double TASK_FRACTION = 0.3;
   static final double MEMORY_FRACTION = OUTPUT_FRACTION + 3 * BUFFER_FRACTION + TASK_FRACTION;
 
+  /** Smaller tasks would need more memory for their results than they save. */
+  private static final long MIN_TASK_BYTES = 1 << 20;
+
   private record Plan(SplitTable splits, List<RowFormat> formats, CheckedPhase firstPhase) {}
 
   final PipelineNode node;
@@ -91,6 +94,7 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
     return firstWorkers.stream()
         .mapToLong(worker ->
             (long) (TASK_FRACTION * worker.getMemoryBytes() / Math.max(1, worker.getThreadCount())))
+        .map(byteCount -> Math.max(MIN_TASK_BYTES, byteCount))
         .min()
         .orElseThrow();
   }
@@ -101,6 +105,10 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
 
   @Override
   public final void start() {
+    if (!context.getAssignment().hasGrid()) {
+      context.restartStage("an earlier release has started the attempt");
+      return;
+    }
     listInputs(this::estimateResources, this::onListed);
     node.start();
   }

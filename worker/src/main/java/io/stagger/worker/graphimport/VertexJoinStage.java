@@ -1,51 +1,53 @@
 package io.stagger.worker.graphimport;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.stagger.api.graph.GraphBlockCodec;
-import io.stagger.api.graph.GraphMetadata;
-import io.stagger.api.graph.GraphPartition;
-import io.stagger.api.graph.VertexIds;
-import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdType;
 import io.stagger.formats.edge.RowShape;
-import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.InputSpec;
+import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
-import io.stagger.worker.graphimport.ids.IdDictionary;
-import io.stagger.worker.graphimport.ids.IdDirectory;
-import io.stagger.worker.graphimport.ids.IdRange;
-import io.stagger.worker.graphimport.rows.RowLoader.RowFormat;
-import io.stagger.worker.graphimport.rows.ThreadRows;
+import io.stagger.worker.dataset.StoredGraphMetadata;
+import io.stagger.worker.graphimport.join.JoinPlan;
+import io.stagger.worker.graphimport.join.ReadIdsPhase;
+import io.stagger.worker.graphimport.join.ReadValuesPhase;
+import io.stagger.worker.graphimport.join.StoreValuesPhase;
+import io.stagger.worker.graphimport.reading.CheckedPhase;
+import io.stagger.worker.graphimport.reading.RowFormat;
 import io.stagger.worker.input.InputListing;
-import io.stagger.worker.runtime.shuffle.ShuffleThread;
+import io.stagger.worker.input.SplitTable;
+import io.stagger.worker.pipeline.Phase;
+import io.stagger.worker.pipeline.Step;
+import io.stagger.worker.pipeline.TaskContext;
+import io.stagger.worker.pipeline.proto.PartitionSlots;
 import io.stagger.worker.stage.StageContext;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
- * Joins files of {@code id value} rows to the partitions of a graph. Its manifest has one block for
- * each file set and partition, with the file set's name as the role.
+ * Joins files of {@code id value} rows to the units of a graph. Its manifest has one block for each
+ * input and unit, with the input's name as the role.
  */
-public final class VertexJoinStage extends ShuffleStage {
-  private final SortedMap<String, InputSpec> inputs;
+public final class VertexJoinStage extends PipelineStage {
+  private final List<String> names;
   private final Manifest dataset;
-  private final int[] workerPartitions;
+  private final StoredGraphMetadata graph;
+  private final BitSet allSlots = new BitSet();
 
-  public VertexJoinStage(StageContext context) {
-    var sortedInputs = new TreeMap<>(context.getAssignment().getSpec().getVertexValuesMap());
-    super(context, List.copyOf(sortedInputs.values()));
-    inputs = sortedInputs;
+  /** Outputs that exceed memory go to files in {@code spillDirectory}. */
+  public VertexJoinStage(StageContext context, Path spillDirectory) {
+    TreeMap<String, InputSpec> inputs =
+        new TreeMap<>(context.getAssignment().getSpec().getVertexValuesMap());
+    super(context, List.copyOf(inputs.values()), spillDirectory);
+    names = List.copyOf(inputs.keySet());
     dataset = context.getAssignment().getSource();
-    workerPartitions = context.getPlacement().listPartitions(context.getWorkerIndex());
+    graph = StoredGraphMetadata.decode(dataset.getMetadata().asReadOnlyByteBuffer());
+    allSlots.set(0, firstWorkers.size());
   }
 
   @Override
@@ -54,117 +56,91 @@ public final class VertexJoinStage extends ShuffleStage {
   }
 
   @Override
-  CompletableFuture<?> runThread(ShuffleThread thread, InputListing listing) {
-    boolean textIds = GraphMetadata.decode(dataset.getMetadata().asReadOnlyByteBuffer()).textIds();
-    IdType idType = textIds ? IdType.STRING : IdType.INTEGER;
-    List<RowFormat> formats =
-        IntStream.range(0, inputs.size())
-            .mapToObj(listing::getReadOptions)
-            .map(options -> new RowFormat(RowShape.VERTEX_VALUE, idType, options))
+  List<RowFormat> listFormats(InputListing listing) {
+    IdType idType = graph.textIds() ? IdType.STRING : IdType.INTEGER;
+    return IntStream.range(0, names.size())
+        .mapToObj(
+            index -> new RowFormat(RowShape.VERTEX_VALUE, idType, listing.getReadOptions(index)))
+        .toList();
+  }
+
+  @Override
+  CheckedPhase createFirstPhase(InputListing listing, List<SplitTable.Split> splits) {
+    List<JoinPlan.Input> inputs =
+        IntStream.range(0, names.size())
+            .mapToObj(index -> {
+              var options = listing.getReadOptions(index);
+              // An unmatched id may be a misspelled vertex. Only a warm start cannot change the
+              // result.
+              return new JoinPlan.Input(
+                  names.get(index),
+                  options.ignoresUnmatchedIds() || names.get(index).equals(InputListing.WARM_START),
+                  options.formatOption("ignore-unmatched", "true"));
+            })
             .toList();
-    IdDictionary dictionary = IdDictionary.create(textIds);
-    // By position in workerPartitions: the index of each vertex among this thread's ids.
-    SortedMap<Integer, int[]> vertexColumns = new TreeMap<>();
-    List<ShuffleThread> localThreads = thread.getShuffle().getLocalThreads();
-    List<IdSigns> vertexSigns = new ArrayList<>();
-    CompletableFuture<?> loaded = CompletableFuture.completedFuture(null);
-    for (int i = localThreads.indexOf(thread);
-        i < workerPartitions.length;
-        i += localThreads.size()) {
-      int ordinal = i;
-      loaded =
-          loaded
-              .thenCompose(_ -> loadPartition(thread, workerPartitions[ordinal]))
-              .thenCompose(partition ->
-                  thread.compute(
-                      "index ids",
-                      () -> {
-                        vertexSigns.add(findSigns(partition.ids()));
-                        return dictionary.addIds(partition.ids());
-                      }))
-              .thenAccept(column -> vertexColumns.put(ordinal, column));
-    }
-    return loaded
-        .thenCompose(_ -> loadRows(thread, listing, formats, dictionary))
-        .thenCompose(rows ->
-            mergeSigns(thread, vertexSigns.stream().reduce(rows.idSigns(), IdSigns::merge))
-                .thenCompose(_ -> rows.ids())
-                .thenCompose(ids -> IdRange.sortIds(thread, ids))
-                .thenCompose(IdDirectory::build)
-                .thenCompose(directory -> joinInputs(directory, listing, rows, vertexColumns)));
+    long idBytes = (long) dataset.getSummary().getMetricsOrDefault("textIdBytes", 0);
+    JoinPlan plan =
+        new JoinPlan(
+            graph,
+            inputs,
+            JoinPlan.chooseBucketCount(
+                graph.getVertexCount(),
+                idBytes + listing.estimateDecodedBytes(),
+                countThreads(),
+                computeTaskMemoryBytes()));
+    return new CheckedPhase(
+        new ReadValuesPhase(plan, splits.stream().map(SplitTable.Split::getInputIndex).toList()),
+        listing,
+        totals -> new ReadIdsPhase(plan, totals));
   }
 
-  /** Merges the signs of all threads, which must not conflict. This is a collective operation. */
-  private static CompletableFuture<IdSigns> mergeSigns(ShuffleThread thread, IdSigns signs) {
-    return thread
-        .allGather(ByteBuffer.wrap(signs.name().getBytes(UTF_8)))
-        .thenApply(packets ->
-            packets.stream()
-                .map(packet ->
-                    IdSigns.valueOf(UTF_8.decode(packet.content().duplicate()).toString()))
-                .reduce(IdSigns.NONE, IdSigns::merge));
+  @Override
+  public Optional<Source> findSource(Phase phase, int task) {
+    if (phase instanceof ReadIdsPhase || phase instanceof StoreValuesPhase) {
+      return Optional.of(
+          new Source(
+              topology.getPlacement().getOwner(task),
+              allSlots,
+              dataset.getEntries(task).getBlock().getLength()));
+    }
+    return super.findSource(phase, task);
   }
 
-  private static IdSigns findSigns(VertexIds ids) {
-    if (ids instanceof VertexIds.Numeric numeric
-        && LongStream.of(numeric.values()).anyMatch(id -> id < 0)) {
-      return numeric.isUnsigned() ? IdSigns.UNSIGNED : IdSigns.NEGATIVE;
+  @Override
+  public void prepareTask(
+      Phase phase, int task, Consumer<Function<TaskContext, byte[]>> onPrepared) {
+    if (!(phase instanceof ReadIdsPhase)) {
+      super.prepareTask(phase, task, onPrepared);
+      return;
     }
-    return IdSigns.NONE;
+    context
+        .getBlocks()
+        .mapBlock(
+            dataset.getEntries(task).getBlock(),
+            content ->
+                onPrepared.accept(run ->
+                    content.decodeVerified(
+                        block -> phase.runTask(task, new SourceContext(run, null, block)))));
   }
 
-  private CompletableFuture<GraphPartition> loadPartition(ShuffleThread thread, int index) {
-    BlockRef block = dataset.getEntries(index).getBlock();
-    if (context.getJobCache().get(block.getId()) instanceof GraphPartition partition) {
-      return CompletableFuture.completedFuture(partition);
+  @Override
+  public PartitionSlots planPartitions(Phase phase, long[] weights) {
+    PartitionSlots.Builder slots = PartitionSlots.newBuilder();
+    for (int unit = 0; unit < weights.length; unit++) {
+      slots
+          .addHomes(topology.getPlacement().getHomeSlot(unit))
+          .addStandbys(topology.getPlacement().getStandbySlot(unit));
     }
-    CompletableFuture<MemorySegment> read = new CompletableFuture<>();
-    context.getBlocks().read(block, read::complete);
-    return read.thenCompose(content ->
-            thread.compute("decode block", () -> GraphBlockCodec.decodePartition(content)))
-        .thenApply(partition -> {
-          context.getJobCache().put(block.getId(), partition);
-          return partition;
-        });
+    return slots.build();
   }
 
-  private CompletableFuture<Void> joinInputs(
-      IdDirectory directory,
-      InputListing listing,
-      ThreadRows rows,
-      SortedMap<Integer, int[]> vertexColumns) {
-    Manifest template =
-        Manifest.newBuilder().setPartitionCount(dataset.getPartitionCount()).build();
-    ManifestCommitter committer = createCommitter(directory.thread(), _ -> template);
-    List<Integer> ordinals = List.copyOf(vertexColumns.keySet());
-    List<int[]> columns = List.copyOf(vertexColumns.values());
-    CompletableFuture<Void> joined = CompletableFuture.completedFuture(null);
-    int inputIndex = 0;
-    for (String name : inputs.keySet()) {
-      var options = listing.getReadOptions(inputIndex);
-      int unmatchedCount = Math.toIntExact(rows.unmatchedRowCounts().get(inputIndex));
-      var chunks = rows.chunksByInput().get(inputIndex++);
-      joined =
-          joined
-              .thenCompose(_ ->
-                  new ValueJoin(directory, name, options, columns)
-                      .joinValues(chunks, unmatchedCount))
-              .thenAccept(result -> addBlocks(committer, name, ordinals, result));
-    }
-    return joined.thenCompose(_ -> committer.commitFinal());
-  }
+  @Override
+  public void onStepScheduled(Step step) {}
 
-  private void addBlocks(
-      ManifestCommitter committer, String name, List<Integer> ordinals, ValueJoin.Result result) {
-    committer.addMetrics(result.metrics());
-    for (int i = 0; i < ordinals.size(); i++) {
-      double[] values = result.columns().get(i);
-      committer.addBlock(
-          name,
-          workerPartitions[ordinals.get(i)],
-          ordinals.get(i),
-          values,
-          () -> GraphBlockCodec.encodeVertexValues(values));
-    }
+  @Override
+  Manifest.Builder describeResult(Step.Completion completion) {
+    return Manifest.newBuilder()
+        .setPartitionCount(dataset.getPartitionCount())
+        .setSummary(JobSummary.newBuilder().putAllMetrics(completion.metrics()));
   }
 }

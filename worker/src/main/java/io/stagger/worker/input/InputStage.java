@@ -31,7 +31,6 @@ public abstract class InputStage extends RuntimeStage {
         new StageInput(
             worker,
             context.getGroups(),
-            context.getEventLoop(),
             messenger.getChannel(Envelope.Channel.INPUT),
             executor,
             context,

@@ -5,7 +5,6 @@ import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
-import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.InputMessage;
 import io.stagger.worker.input.proto.ListedInput;
@@ -15,7 +14,6 @@ import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.TaskExecutor.Priority;
 import io.stagger.worker.stage.PartitionGroups;
 import io.stagger.worker.stage.StageControl;
-import io.stagger.worker.stage.WorkQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.NoSuchAlgorithmException;
@@ -35,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * root commits the result as the checkpoint with sequence 0, and sends it down.
  */
 public final class StageInput {
-  private static final int SPLITS_PER_THREAD = 16;
-  private static final long MAX_SPLIT_BYTES = 32 << 20;
-
   private record Callbacks(
       Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {}
 
@@ -46,7 +41,6 @@ public final class StageInput {
 
   private record Validated(Committed planned, Manifest checkpoint) {}
 
-  private final EventLoop loop;
   private final Channel<InputMessage> channel;
   private final TaskExecutor executor;
   private final StageControl control;
@@ -58,17 +52,14 @@ public final class StageInput {
   private final SplitResolver resolver;
   private final HostLister lister;
   private final List<Listing> partialListings = new ArrayList<>();
-  private final List<Consumer<WorkQueue<FileRange>>> earlyMessages = new ArrayList<>();
   private @Nullable Callbacks callbacks;
   private @Nullable Listing ownListing;
   private boolean hasChecksums;
   private @Nullable Committed committed;
-  private @Nullable WorkQueue<FileRange> queue;
 
   StageInput(
       int worker,
       PartitionGroups groups,
-      EventLoop loop,
       Channel<InputMessage> channel,
       TaskExecutor executor,
       StageControl control,
@@ -76,7 +67,7 @@ public final class StageInput {
       SplitResolver resolver,
       HostLister lister) {
     this.worker = worker;
-    this.loop = loop;
+
     this.channel = channel;
     this.executor = executor;
     this.control = control;
@@ -114,24 +105,7 @@ public final class StageInput {
     } else if (message.hasCommittedListing()) {
       sendToChildren(message, payload);
       applyListing(payload);
-    } else if (queue == null) {
-      earlyMessages.add(created -> SplitStealing.deliverMessage(created, sender, message));
-    } else {
-      SplitStealing.deliverMessage(queue, sender, message);
     }
-  }
-
-  /**
-   * Gets the next split for an idle thread, from this worker's run or from that of a slower peer.
-   * Exactly one callback runs. If one worker calls this method, all must, until it is exhausted.
-   */
-  public void requestSplit(Consumer<InputSplit> onSplit, Runnable onExhausted) {
-    if (queue == null) {
-      queue = createQueue(Objects.requireNonNull(committed));
-    }
-    queue.requestTask(split ->
-        split.ifPresentOrElse(
-            range -> resolveRange(range, onSplit), () -> loop.execute(onExhausted)));
   }
 
   /** Returns the committed listing, for a worker that the tree does not reach. */
@@ -265,25 +239,6 @@ public final class StageInput {
       committed = result;
       Objects.requireNonNull(callbacks).onListed().accept(result.plan());
     }
-  }
-
-  private WorkQueue<FileRange> createQueue(Committed result) {
-    long splitCount =
-        Math.max(
-            (long) SPLITS_PER_THREAD * executor.getThreadCount(),
-            result.plan().getAssignedBytes(worker) / MAX_SPLIT_BYTES);
-    InputListing plan = result.plan();
-    int[] peers = SplitStealing.listPeers(tree.groups(), worker);
-    WorkQueue<FileRange> created =
-        new WorkQueue<>(
-            plan.listRuns(worker, splitCount).stream().flatMap(List::stream).toList(),
-            IntStream.of(peers).filter(peer -> plan.canReadAnyRange(peer, worker)).toArray(),
-            IntStream.of(peers).filter(peer -> plan.canReadAnyRange(worker, peer)).toArray(),
-            executor.getThreadCount(),
-            new SplitStealing(plan, channel::send));
-    earlyMessages.forEach(message -> message.accept(created));
-    earlyMessages.clear();
-    return created;
   }
 
   private static Listing decodeListing(ByteBuffer encoded) throws IOException {

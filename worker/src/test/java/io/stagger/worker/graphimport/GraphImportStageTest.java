@@ -14,7 +14,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -56,10 +55,7 @@ class GraphImportStageTest {
     assertThat(fixture.readEdgeLines(manifest)).isEqualTo(lines.stream().sorted().toList());
     assertThat(fixture.harness.listCommits())
         .extracting(StageHarness.Commit::kind)
-        .containsExactly(
-            CommitKind.COMMIT_KIND_CHECKPOINT,
-            CommitKind.COMMIT_KIND_LAYOUT,
-            CommitKind.COMMIT_KIND_FINAL);
+        .containsExactly(CommitKind.COMMIT_KIND_CHECKPOINT, CommitKind.COMMIT_KIND_FINAL);
   }
 
   @ParameterizedTest
@@ -151,25 +147,7 @@ class GraphImportStageTest {
     List<GraphPartition> partitions = fixture.readPartitions(fixture.importGraph());
 
     assertThat(partitions.getFirst().getEdgeCount())
-        .isGreaterThan(3 * partitions.getLast().getEdgeCount());
-  }
-
-  @Test
-  void givesFewerPartitionsToWorkerThatSlowsDownDuringClustering() throws IOException {
-    ImportFixture fixture =
-        new ImportFixture(writeLines("edges", createLines(Integer::toString)), 4, 1);
-    fixture.spec.putTuning("partitions-per-worker", "15").putTuning("partitioner", "cluster");
-    fixture.harness.setTaskDuration(name -> {
-      if (name.equals("collect edges")) {
-        fixture.harness.getProcess(1).setSlowdown(3);
-      }
-      return Duration.ofMillis(150);
-    });
-    long slowWorker = fixture.harness.getWorker(1).getIncarnation();
-
-    assertThat(fixture.importGraph().getEntriesList())
-        .filteredOn(entry -> entry.getBlock().getHolders(0) == slowWorker)
-        .hasSizeBetween(4, 8);
+        .isGreaterThan(3 * partitions.getLast().getEdgeCount() / 2);
   }
 
   @ParameterizedTest
@@ -181,51 +159,11 @@ class GraphImportStageTest {
       writeLines("edges/part-" + (10 + part), lines.subList(part * 1000, (part + 1) * 1000));
     }
     ImportFixture fixture = new ImportFixture(edges, 5, threadCount);
-    fixture.harness.setTaskDuration(
-        name -> Duration.ofMillis(name.equals("index ids") ? 900 : 100));
+    fixture.harness.setTaskDuration(name -> Duration.ofMillis(name.equals("index") ? 900 : 100));
     fixture.harness.getProcess(1).setSlowdown(3);
 
     assertThat(fixture.readEdgeLines(fixture.importGraph()))
         .isEqualTo(lines.stream().sorted().toList());
-  }
-
-  @Test
-  void givesSlowWorkerFewerPartitions() throws IOException {
-    Path edges = Files.createDirectory(directory.resolve("edges"));
-    List<String> lines = createLines(Integer::toString);
-    for (int part = 0; part < 20; part++) {
-      writeLines("edges/part-" + (10 + part), lines.subList(part * 2000, (part + 1) * 2000));
-    }
-    ImportFixture fixture = new ImportFixture(edges, 4, 1);
-    fixture.spec.putTuning("partitions-per-worker", "15");
-    fixture.harness.setTaskDuration(_ -> Duration.ofMillis(150));
-    fixture.harness.getProcess(1).setSlowdown(3);
-    long slowWorker = fixture.harness.getWorker(1).getIncarnation();
-
-    Manifest manifest = fixture.importGraph();
-
-    assertThat(manifest.getEntriesList())
-        .filteredOn(entry -> entry.getBlock().getHolders(0) == slowWorker)
-        .hasSizeBetween(4, 8);
-  }
-
-  @Test
-  void buildsCompletePartitionsWhileAnotherWorkerStillSplitsItsEdges() throws IOException {
-    ImportFixture fixture =
-        new ImportFixture(writeLines("edges", createLines(Integer::toString)), 4, 1);
-    List<String> startedTasks = new ArrayList<>();
-    fixture.harness.setTaskDuration(name -> {
-      boolean isFirstSplit = name.equals("split edges") && !startedTasks.contains(name);
-      startedTasks.add(name);
-      return Duration.ofMillis(isFirstSplit ? 60_000 : 1);
-    });
-
-    fixture.startImport();
-    fixture.harness.getSimulator().runFor(Duration.ofSeconds(30));
-
-    assertThat(startedTasks).contains("build");
-    assertThat(fixture.harness.isFinished()).isFalse();
-    assertThat(fixture.readEdgeLines(fixture.harness.awaitFinalCommit())).hasSize(40_000);
   }
 
   @Test

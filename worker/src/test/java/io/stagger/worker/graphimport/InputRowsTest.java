@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.formats.ReadOptions;
 import io.stagger.transport.proto.InputSpec;
-import io.stagger.transport.proto.Manifest;
-import io.stagger.transport.proto.StageAssignment;
-import io.stagger.transport.proto.StageKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,20 +76,9 @@ class InputRowsTest {
     ImportFixture fixture = createFixture(Files.writeString(directory.resolve("edges"), CYCLE));
     fixture.spec.putVertexValues("warm-start", warmStart).setWarmStartIsHint(true);
 
-    Manifest imported = fixture.importGraph();
-    fixture.harness.startAttempt(
-        StageAssignment.newBuilder()
-            .setKind(StageKind.STAGE_KIND_JOIN)
-            .setSpec(fixture.spec)
-            .setSource(imported),
-        VertexJoinStage::new);
-    Manifest joined = fixture.harness.awaitFinalCommit();
-
-    for (Manifest manifest : new Manifest[] {imported, joined}) {
-      assertThat(manifest.getSummary().getMetricsMap())
-          .containsEntry("warm-start.matchedCount", 1.0)
-          .containsEntry("warm-start.unmatchedCount", 3.0);
-    }
+    assertThat(fixture.importAndJoin().getSummary().getMetricsMap())
+        .containsEntry("warm-start.matchedCount", 1.0)
+        .containsEntry("warm-start.unmatchedCount", 3.0);
   }
 
   @Test

@@ -69,7 +69,7 @@ class UploadedQuotesTest {
         .putVertexValues("warm-start", uploadText(table, ReadOptions.RESULT_TABLE_OPTIONS))
         .setWarmStartIsHint(true);
 
-    assertThat(fixture.importGraph().getSummary().getMetricsMap())
+    assertThat(fixture.importAndJoin().getSummary().getMetricsMap())
         .containsEntry("warm-start.matchedCount", 1.0)
         .containsEntry("warm-start.unmatchedCount", 4.0);
   }

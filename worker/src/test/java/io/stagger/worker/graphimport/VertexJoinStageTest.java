@@ -2,16 +2,10 @@ package io.stagger.worker.graphimport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stagger.api.graph.GraphBlockCodec;
-import io.stagger.api.graph.GraphPartition;
 import io.stagger.transport.proto.Manifest;
-import io.stagger.transport.proto.ManifestEntry;
-import io.stagger.transport.proto.StageAssignment;
-import io.stagger.transport.proto.StageKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -40,9 +34,10 @@ class VertexJoinStageTest {
     startJoin();
     Manifest joined = fixture.harness.awaitFinalCommit();
 
-    assertThat(readValues(joined, "teleport"))
+    assertThat(fixture.readValues(dataset, joined, "teleport"))
         .isEqualTo(Map.of(prefix + "0", 0.25, prefix + "999", 0.5));
-    assertThat(readValues(joined, "warm-start")).isEqualTo(Map.of(prefix + "500", -1e-300));
+    assertThat(fixture.readValues(dataset, joined, "warm-start"))
+        .isEqualTo(Map.of(prefix + "500", -1e-300));
     assertThat(joined.getSummary().getMetricsMap())
         .containsEntry("teleport.sum", 0.75)
         .containsEntry("teleport.min", 0.25)
@@ -87,26 +82,6 @@ class VertexJoinStageTest {
   /** Starts the join without one worker, whose partitions are then read from their replicas. */
   private void startJoin() {
     fixture.harness.getProcess(1).kill();
-    fixture.harness.startAttempt(
-        StageAssignment.newBuilder()
-            .setKind(StageKind.STAGE_KIND_JOIN)
-            .setSpec(fixture.spec)
-            .setSource(dataset),
-        VertexJoinStage::new);
-  }
-
-  private Map<String, Double> readValues(Manifest joined, String name) {
-    List<ManifestEntry> entries =
-        joined.getEntriesList().stream().filter(entry -> entry.getRole().equals(name)).toList();
-    Map<String, Double> valuesById = new HashMap<>();
-    for (GraphPartition partition : fixture.readPartitions(dataset)) {
-      double[] values =
-          GraphBlockCodec.decodeVertexValues(
-              fixture.harness.readBlock(entries.get(partition.index()).getBlock()));
-      IntStream.range(0, values.length)
-          .filter(vertex -> !Double.isNaN(values[vertex]))
-          .forEach(vertex -> valuesById.put(partition.ids().formatId(vertex), values[vertex]));
-    }
-    return valuesById;
+    fixture.startJoin(dataset);
   }
 }

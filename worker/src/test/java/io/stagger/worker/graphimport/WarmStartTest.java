@@ -3,19 +3,13 @@ package io.stagger.worker.graphimport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stagger.api.graph.GraphPartition;
-import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.Manifest;
-import io.stagger.transport.proto.StageAssignment;
-import io.stagger.transport.proto.StageKind;
-import io.stagger.worker.stage.WarmStartCache;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -44,31 +38,20 @@ class WarmStartTest {
             .toList();
     ImportFixture fixture = createFixture(prefix, name, rows, threadCount);
     fixture.spec.putTuning("partitioner", partitioner);
-    Map<Long, WarmStartCache> caches = new HashMap<>();
-    fixture.harness.startAttempt(
-        StageAssignment.newBuilder().setKind(StageKind.STAGE_KIND_IMPORT).setSpec(fixture.spec),
-        context -> {
-          caches.put(
-              fixture.harness.getWorker(context.getWorkerIndex()).getIncarnation(),
-              new WarmStartCache(context.getJobCache()));
-          return new GraphImportStage(context);
-        });
 
-    Manifest manifest = fixture.harness.awaitFinalCommit();
+    Manifest dataset = fixture.importGraph();
+    fixture.startJoin(dataset);
+    Manifest joined = fixture.harness.awaitFinalCommit();
 
-    for (GraphPartition partition : fixture.readPartitions(manifest)) {
-      BlockRef block = manifest.getEntries(partition.index()).getBlock();
-      double[] expected =
-          IntStream.range(0, partition.getVertexCount())
-              .map(vertex ->
-                  Integer.parseInt(partition.ids().formatId(vertex).substring(prefix.length())))
-              .mapToDouble(id -> id % 10 == 0 ? Double.NaN : id + 0.5)
-              .toArray();
-      assertThat(caches.get(block.getHolders(0)).removeValues(block.getId()).orElseThrow())
-          .isEqualTo(expected);
-    }
-    assertThat(manifest.getSummary().getMetricsMap())
-        .containsEntry("vertexCount", (double) VERTEX_COUNT)
+    assertThat(fixture.readValues(dataset, joined, "warm-start"))
+        .isEqualTo(
+            IntStream.range(10, 10 + VERTEX_COUNT)
+                .filter(id -> id % 10 != 0)
+                .boxed()
+                .collect(Collectors.toMap(id -> prefix + id, id -> id + 0.5)));
+    assertThat(dataset.getSummary().getMetricsMap())
+        .containsEntry("vertexCount", (double) VERTEX_COUNT);
+    assertThat(joined.getSummary().getMetricsMap())
         .containsEntry("warm-start.matchedCount", 8100.0)
         .containsEntry("warm-start.unmatchedCount", 18.0)
         .containsEntry("warm-start.min", 11.5);
@@ -79,9 +62,9 @@ class WarmStartTest {
     ImportFixture fixture =
         createFixture("", "ranks.tsv", List.of("17\t0.5", "18\t0.5", "17\t0.25"), 1);
 
-    fixture.startImport();
+    fixture.startJoin(fixture.importGraph());
 
-    assertThat(fixture.harness.awaitFailure().getMessage()).contains("several rows for id 17");
+    assertThat(fixture.harness.awaitFailure().getMessage()).contains("2 rows for id 17");
   }
 
   /** The graph has the ids from 10 on. */

@@ -26,47 +26,21 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StageInputTest {
   private static final int FILE_BYTES = 100_000;
-  private static final int SLOW_WORKER = 1;
-
   @TempDir Path directory;
   private final int[] readCountsByByte = new int[FILE_BYTES];
-  private long slowWorkerBytes;
-  private int exhaustedThreadCount;
+
+  private int listedWorkerCount;
   private FileSplit lastSplit;
-
-  @ParameterizedTest
-  @CsvSource({"4, 1", "7, 3", "30, 1"})
-  void peersStealFromASlowWorkerAndReadEachByteOnce(int workerCount, int threadCount)
-      throws IOException {
-    Files.writeString(directory.resolve("edges.tsv"), "a.io\tb.io\n".repeat(FILE_BYTES / 10));
-    StageHarness harness = new StageHarness(workerCount, workerCount, threadCount, 2);
-    harness.setTaskDuration(name -> Duration.ofMillis(name.equals("slow") ? 200 : 20));
-    JobSpec.Builder spec =
-        JobSpec.newBuilder()
-            .setDatasetKind(DatasetKind.DATASET_KIND_GRAPH)
-            .setInput(InputSpec.newBuilder().setLocation(directory + "/*.tsv"))
-            .putTuning("split-bytes", "10");
-
-    harness.startAttempt(
-        StageAssignment.newBuilder().setKind(StageKind.STAGE_KIND_IMPORT).setSpec(spec),
-        ReadingStage::new);
-    harness.runUntil(() -> exhaustedThreadCount == workerCount * threadCount);
-
-    assertThat(readCountsByByte).containsOnly(1);
-    assertThat(slowWorkerBytes).isLessThan(FILE_BYTES / workerCount / 3);
-  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -91,7 +65,7 @@ class StageInputTest {
                     context.getWorkerIndex() == workerCount - 1 ? lastContent : content)));
 
     if (areEqual) {
-      harness.runUntil(() -> exhaustedThreadCount == workerCount);
+      harness.runUntil(() -> listedWorkerCount == workerCount);
       assertThat(readCountsByByte).containsOnly(1);
     } else {
       assertThat(harness.awaitFailure().getMessage())
@@ -128,12 +102,12 @@ class StageInputTest {
             new InputStage(context, List.of(context.getAssignment().getSpec().getInput())) {
               @Override
               public void start() {
-                listInputs(_ -> ResourceEstimate.getDefaultInstance(), _ -> exhaustedThreadCount++);
+                listInputs(_ -> ResourceEstimate.getDefaultInstance(), _ -> listedWorkerCount++);
               }
             });
 
     if (isLocal) {
-      harness.runUntil(() -> exhaustedThreadCount == 2);
+      harness.runUntil(() -> listedWorkerCount == 2);
     } else {
       assertThat(harness.awaitFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_REFUSED);
       assertThat(harness.awaitFailure().getMessage()).contains("edges.tsv.gz", "--worker-memory");
@@ -151,7 +125,7 @@ class StageInputTest {
     harness.startAttempt(
         StageAssignment.newBuilder().setKind(StageKind.STAGE_KIND_IMPORT).setSpec(spec),
         ReadingStage::new);
-    harness.runUntil(() -> exhaustedThreadCount == 1);
+    harness.runUntil(() -> listedWorkerCount == 1);
 
     Files.writeString(file, new StringBuilder(content).replace(20_000, 20_001, "c"));
 
@@ -200,14 +174,14 @@ class StageInputTest {
           _ -> ResourceEstimate.getDefaultInstance(),
           listing -> {
             assertThat(listing.getIdType()).isEqualTo(IdType.STRING);
-            for (int thread = 0; thread < context.getThreadCount(); thread++) {
-              requestSplit();
-            }
+            new SplitTable(listing, context.getAssignment().getMembersList())
+                .getSplits().stream()
+                    .filter(split -> split.slot() == context.getWorkerIndex())
+                    .flatMap(split -> split.ranges().stream())
+                    .forEach(
+                        range -> input.resolveRange(range, split -> readSplit(split.fileSplit())));
+            context.getEventLoop().execute(() -> listedWorkerCount++);
           });
-    }
-
-    private void requestSplit() {
-      input.requestSplit(split -> readSplit(split.fileSplit()), () -> exhaustedThreadCount++);
     }
 
     private void readSplit(FileSplit split) {
@@ -215,9 +189,6 @@ class StageInputTest {
       for (long position = split.start(); position < split.end(); position++) {
         readCountsByByte[(int) position]++;
       }
-      boolean isSlow = context.getWorkerIndex() == SLOW_WORKER;
-      slowWorkerBytes += isSlow ? split.end() - split.start() : 0;
-      context.compute(isSlow ? "slow" : "fast", () -> split, _ -> requestSplit());
     }
   }
 }

@@ -288,9 +288,12 @@ public final class Admission {
     long capacityBytes = computeMemoryCapacity(workers) / workers.size() * survivorCount;
     return estimate.getMemoryBytes() <= capacityBytes
         ? null
-        : "the job needs about %s of memory, but its %d workers have %s after the loss of one failure domain"
+        : "the job needs about %s of memory, but its %d workers have %s after the loss of one failure domain; %s"
             .formatted(
-                formatBytes(estimate.getMemoryBytes()), workers.size(), formatBytes(capacityBytes));
+                formatBytes(estimate.getMemoryBytes()),
+                workers.size(),
+                formatBytes(capacityBytes),
+                describeRemedy(estimate.getMemoryBytes() - capacityBytes, workers));
   }
 
   /** Returns why the data of {@code job} and a model on each worker do not fit, or null. */
@@ -379,7 +382,17 @@ public final class Admission {
     long capacityBytes = computeMemoryCapacity(workers);
     return neededBytes <= capacityBytes
         ? null
-        : "the job needs about %s of memory, but its %d workers have %s"
-            .formatted(formatBytes(neededBytes), workers.size(), formatBytes(capacityBytes));
+        : "the job needs about %s of memory, but its %d workers have %s; %s"
+            .formatted(
+                formatBytes(neededBytes),
+                workers.size(),
+                formatBytes(capacityBytes),
+                describeRemedy(neededBytes - capacityBytes, workers));
+  }
+
+  private static String describeRemedy(long missingBytes, List<WorkerInfo> workers) {
+    long workerBytes = computeMemoryCapacity(workers) / Math.max(1, workers.size());
+    return "add at least %d such workers, or raise --worker-memory"
+        .formatted(Math.ceilDiv(missingBytes, Math.max(1, workerBytes)));
   }
 }

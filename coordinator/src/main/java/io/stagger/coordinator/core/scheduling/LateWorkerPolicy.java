@@ -45,7 +45,25 @@ final class LateWorkerPolicy {
 
   /** Returns those of {@code workers} that a new attempt of {@code stage} leaves out. */
   Set<WorkerInfo> selectExcluded(JobStage stage, List<WorkerInfo> workers) {
-    return selectDispensable(stage, workers, Duration.ZERO);
+    return stage.getKind() == StageKind.STAGE_KIND_ITERATE
+        ? selectMissingFromImport(stage, workers)
+        : selectDispensable(stage, workers, Duration.ZERO);
+  }
+
+  /** Returns the silent workers to which the job's import has given no block. */
+  private Set<WorkerInfo> selectMissingFromImport(JobStage stage, List<WorkerInfo> workers) {
+    if (!stage.job().getSpec().hasInput() || stage.getRecord().getView().getAttemptCount() > 0) {
+      return Set.of();
+    }
+    Set<Long> holders =
+        stage.getSource().getEntriesList().stream()
+            .flatMap(entry -> entry.getBlock().getHoldersList().stream())
+            .collect(toSet());
+    return workers.stream()
+        .filter(worker ->
+            sessions.isLate(worker, MIN_IMPORT_SILENCE)
+                && !holders.contains(worker.getIncarnation()))
+        .collect(toSet());
   }
 
   /** Returns why a new attempt would finish the job sooner than the running one, or null. */
@@ -54,13 +72,13 @@ final class LateWorkerPolicy {
     if (stage.getRecord().getView().getAttemptCount() > MAX_RESTART_COUNT) {
       return null;
     }
-    // With a grid, only the listing waits for a silent member, and a returned one takes its slot.
-    if (stage.hasGrid() && stage.getAttempt().getNextSequence() > 0) {
-      return null;
-    }
-    List<WorkerInfo> members = stage.listLiveWorkers();
+    // With a grid, only the listing waits for a silent member, and a vacant slot takes a joiner.
+    boolean usesSlots = stage.hasGrid() && stage.getAttempt().getNextSequence() > 0;
+    List<WorkerInfo> members =
+        usesSlots ? stage.getAssignment().getMembersList() : stage.listLiveWorkers();
     // A silence of half the age is as long as the work before it, which a restart repeats.
-    Set<WorkerInfo> late = selectDispensable(stage, members, attemptAge.dividedBy(2));
+    Set<WorkerInfo> late =
+        usesSlots ? Set.of() : selectDispensable(stage, members, attemptAge.dividedBy(2));
     if (WorkerTable.countFailureDomains(late) > getToleratedDomainCount(stage.job().getSpec())) {
       return "a member is silent";
     }

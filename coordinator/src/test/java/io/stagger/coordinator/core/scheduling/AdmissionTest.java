@@ -43,7 +43,7 @@ class AdmissionTest {
 
     assertThat(admission.findShortage(createEstimate(300), workers)).isNull();
     assertThat(admission.findShortage(createEstimate(301), workers))
-        .contains("301 MiB", "3 workers have 300 MiB");
+        .contains("301 MiB", "3 workers have 300 MiB", "add at least 1 such");
   }
 
   @Test
