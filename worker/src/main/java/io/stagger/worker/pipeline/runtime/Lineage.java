@@ -10,6 +10,8 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The scheduler's record of all phases so far. A task is <em>needed</em> if it is in the last phase
@@ -19,6 +21,9 @@ final class Lineage {
   private final StepChain chain;
   private final List<PhaseOutputs> phases = new ArrayList<>();
   private final List<BitSet> neededTasks = new ArrayList<>();
+
+  /** For each phase so far that {@link #findLivePhases} has seen, the outputs that it reads. */
+  private final List<Set<OutputId>> inputsByPhase = new ArrayList<>();
 
   Lineage(StepChain chain) {
     this.chain = chain;
@@ -76,6 +81,30 @@ final class Lineage {
         }
       }
     }
+  }
+
+  /** Returns the last phase, those that it reads, and those with an output that none has read. */
+  BitSet findLivePhases() {
+    while (inputsByPhase.size() < phases.size()) {
+      Phase phase = chain.getPhase(inputsByPhase.size());
+      inputsByPhase.add(
+          IntStream.range(0, phase.getTaskCount())
+              .boxed()
+              .flatMap(task -> phase.listInputs(task).stream())
+              .map(range -> new OutputId(range.phase(), range.output()))
+              .collect(Collectors.toSet()));
+    }
+    BitSet livePhases = new BitSet();
+    livePhases.set(phases.size() - 1);
+    inputsByPhase.getLast().forEach(id -> livePhases.set(chain.findPhase(id.phase())));
+    List<BitSet> readOutputs = phases.stream().map(_ -> new BitSet()).toList();
+    inputsByPhase.stream()
+        .flatMap(Set::stream)
+        .forEach(id -> readOutputs.get(chain.findPhase(id.phase())).set(id.output()));
+    IntStream.range(0, phases.size())
+        .filter(index -> phases.get(index).hasOtherOutput(readOutputs.get(index)))
+        .forEach(livePhases::set);
+    return livePhases;
   }
 
   boolean hasInputs(TaskKey key) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ final class PhaseOutputs {
   private final int phase;
   private final @Nullable TaskReport[] reports;
   private final int[] slots;
+
+  /** The holders of second copies, which may lack the released outputs. */
+  private final int[] replicaSlots;
+
   private final BitSet unavailableTasks = new BitSet();
 
   /** The tasks whose holders have deleted the released outputs. */
@@ -50,6 +55,7 @@ final class PhaseOutputs {
     reports = new TaskReport[taskCount];
     slots = new int[taskCount];
     Arrays.fill(slots, InputFetcher.NO_SLOT);
+    replicaSlots = slots.clone();
     unavailableTasks.set(0, taskCount);
     unpublishedTasks.set(0, taskCount);
   }
@@ -83,14 +89,71 @@ final class PhaseOutputs {
     }
     reports[task] = report;
     slots[task] = report.getOutputsCount() == 0 ? InputFetcher.EMPTY_OUTPUT : slot;
+    if (replicaSlots[task] == slot) {
+      replicaSlots[task] = InputFetcher.NO_SLOT;
+    }
     unavailableTasks.clear(task);
     trimmedTasks.clear(task);
     unpublishedTasks.set(task);
   }
 
+  void addReplica(int task, int slot) {
+    if (slots[task] != slot && slots[task] != InputFetcher.EMPTY_OUTPUT) {
+      replicaSlots[task] = slot;
+    }
+  }
+
+  boolean hasSingleHolder(int task) {
+    return slots[task] >= 0 && !unavailableTasks.get(task) && replicaSlots[task] < 0;
+  }
+
   void removeOutputs(int task) {
     slots[task] = InputFetcher.NO_SLOT;
     unavailableTasks.set(task);
+  }
+
+  void removeHolder(int slot) {
+    for (int task = 0; task < slots.length; task++) {
+      if (slots[task] == slot) {
+        removeOutputs(task);
+      } else if (replicaSlots[task] == slot) {
+        replicaSlots[task] = InputFetcher.NO_SLOT;
+      }
+    }
+  }
+
+  /** Returns whether the task's pieces can be read, if need be after a switch to their copy. */
+  boolean selectHolder(int task, IntPredicate isResponsive) {
+    int slot = slots[task];
+    if (slot == InputFetcher.EMPTY_OUTPUT || (slot >= 0 && isResponsive.test(slot))) {
+      return true;
+    } else if (replicaSlots[task] < 0 || !isResponsive.test(replicaSlots[task])) {
+      return false;
+    }
+    slots[task] = replicaSlots[task];
+    replicaSlots[task] = slot;
+    trimmedTasks.set(task);
+    unpublishedTasks.set(task);
+    return true;
+  }
+
+  boolean isReleased(int output) {
+    return releasedOutputs.contains(output);
+  }
+
+  int countReleasedOutputs() {
+    return releasedOutputs.size();
+  }
+
+  /** Returns whether some output is neither released nor among {@code readOutputs}. */
+  boolean hasOtherOutput(BitSet readOutputs) {
+    return totalsByOutput.keySet().stream()
+        .anyMatch(output -> !isReleased(output) && !readOutputs.get(output));
+  }
+
+  static long sumBytes(OutputSize size) {
+    return size.getOtherBytes()
+        + size.getLargePartitionBytesList().stream().mapToLong(Long::longValue).sum();
   }
 
   void releaseOutput(int output) {

@@ -12,6 +12,7 @@ import io.stagger.worker.pipeline.proto.FetchMessage;
 import io.stagger.worker.pipeline.proto.Inventory;
 import io.stagger.worker.pipeline.proto.Orders;
 import io.stagger.worker.pipeline.proto.PipelineMessage;
+import io.stagger.worker.pipeline.proto.TaskReport;
 import io.stagger.worker.pipeline.spill.OutputStore;
 import io.stagger.worker.runtime.Channel;
 import io.stagger.worker.runtime.FailureDetector;
@@ -50,6 +51,9 @@ public final class PipelineNode implements FailureDetector.Listener {
   private static final int SUCCESSOR_COUNT = 3;
   private static final int NO_SCHEDULER = -1;
 
+  /** Losses within this time have one cause. A later one turns the replication of outputs on. */
+  private static final Duration BURST_DURATION = Duration.ofSeconds(2);
+
   /** The setup usually arrives from the stage, and an announcement from the scheduler. */
   private static final Duration REQUEST_DELAY = Duration.ofSeconds(1);
 
@@ -66,12 +70,15 @@ public final class PipelineNode implements FailureDetector.Listener {
   private final InputFetcher fetcher;
   private final BlockWriter blockWriter;
   private final TaskQueue queue;
+  private final OutputCopier copier;
   private @Nullable Scheduler scheduler;
   private int[] successors = {};
   private int term;
   private int schedulerSlot;
   private boolean isSchedulerLost;
   private int setupRequestTerm;
+  private @Nullable Long firstLossNanos;
+  private boolean usesReplicas;
 
   /** Fetched inputs, served chunks and unwritten blocks each take up to {@code bufferBytes}. */
   public PipelineNode(Services services, PipelineHost host, OutputStore store, long bufferBytes) {
@@ -100,6 +107,7 @@ public final class PipelineNode implements FailureDetector.Listener {
             blockWriter,
             bufferBytes,
             this::sendToScheduler);
+    copier = new OutputCopier(services.executor, chain, store, fetcher, this::onCopied);
   }
 
   /** Starts to handle messages. Tasks wait for {@link #startPipeline}. */
@@ -141,6 +149,9 @@ public final class PipelineNode implements FailureDetector.Listener {
 
   public void applyPlacement(Placement previous, Placement current) {
     for (int slot : current.listLostSlots(previous)) {
+      if (!previous.isLeaving(slot)) {
+        recordUnannouncedLoss();
+      }
       fetcher.onSlotLost(slot);
       isSchedulerLost |= slot == schedulerSlot;
       if (scheduler != null) {
@@ -184,6 +195,27 @@ public final class PipelineNode implements FailureDetector.Listener {
     }
   }
 
+  private void recordUnannouncedLoss() {
+    long nowNanos = services.loop.nanoTime();
+    if (firstLossNanos == null) {
+      firstLossNanos = nowNanos;
+    }
+    usesReplicas |= nowNanos - firstLossNanos > BURST_DURATION.toNanos();
+    if (usesReplicas && scheduler != null) {
+      scheduler.enableReplicas();
+    }
+  }
+
+  private void onCopied(TaskReport report) {
+    queue.addReport(report);
+    sendToScheduler(PipelineMessage.newBuilder().setCopied(TaskKey.of(report).toReference()));
+  }
+
+  private void advanceWork() {
+    queue.advanceTasks();
+    copier.advanceCopies();
+  }
+
   private int findRank() {
     return IntStream.range(0, successors.length)
         .filter(rank -> successors[rank] == topology.getLocalWorker())
@@ -224,6 +256,9 @@ public final class PipelineNode implements FailureDetector.Listener {
     checkStarted();
     followScheduler(newTerm, topology.getLocalWorker());
     scheduler = createScheduler(/* collectsInventories= */ true);
+    if (usesReplicas) {
+      scheduler.enableReplicas();
+    }
   }
 
   /** The stage distributes the setup without regard to lost workers. */
@@ -238,6 +273,7 @@ public final class PipelineNode implements FailureDetector.Listener {
       scheduler.close();
       scheduler = null;
     }
+    copier.cancelCopies();
     term = newTerm;
     schedulerSlot = slot;
     isSchedulerLost = false;
@@ -278,7 +314,7 @@ public final class PipelineNode implements FailureDetector.Listener {
     if (scheduler != null) {
       scheduler.scheduleReview();
     }
-    queue.advanceTasks();
+    advanceWork();
   }
 
   private void onFetch(int sender, FetchMessage message, ByteBuffer payload) {
@@ -287,7 +323,7 @@ public final class PipelineNode implements FailureDetector.Listener {
     } else {
       fetcher.onReply(message.getRequestId(), message.getReply(), payload);
       if (message.getReply().getIsLast()) {
-        queue.advanceTasks();
+        advanceWork();
       }
     }
   }
@@ -319,7 +355,7 @@ public final class PipelineNode implements FailureDetector.Listener {
           host.applySetup(message.getSetup());
         }
       }
-      case INVENTORY, REPORT, STORING, LOST_OUTPUTS, SPILL_FAILURE, BODY_NOT_SET -> {
+      case INVENTORY, REPORT, STORING, COPIED, LOST_OUTPUTS, SPILL_FAILURE, BODY_NOT_SET -> {
         if (isCurrent && scheduler != null) {
           scheduler.onMessage(sender, message);
         }
@@ -351,7 +387,8 @@ public final class PipelineNode implements FailureDetector.Listener {
       blockWriter.setSlots(orders.getPartitionSlots());
     }
     queue.applyOrders(orders);
-    queue.advanceTasks();
+    copier.applyOrders(orders);
+    advanceWork();
     if (!isStarted() && setupRequestTerm < term) {
       setupRequestTerm = term;
       boolean isJoiner = topology.getPlacement().getBindingEpoch(topology.getLocalWorker()) > 0;

@@ -8,9 +8,7 @@ import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.pipeline.Phase;
 import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.proto.Inventory;
-import io.stagger.worker.pipeline.proto.Locations;
 import io.stagger.worker.pipeline.proto.LostOutputs;
-import io.stagger.worker.pipeline.proto.PartitionSlots;
 import io.stagger.worker.pipeline.proto.PhaseResult;
 import io.stagger.worker.pipeline.proto.PipelineMessage;
 import io.stagger.worker.pipeline.proto.TaskRef;
@@ -68,6 +66,7 @@ final class Scheduler {
   private final Topology topology;
   private final StepChain chain;
   private final Lineage lineage;
+  private final OrderSender orderSender;
   private final LoadBalancer balancer = new LoadBalancer();
 
   /** The live slots. */
@@ -77,9 +76,9 @@ final class Scheduler {
   private final List<TaskKey> unassignedTasks = new ArrayList<>();
 
   private final Map<TaskKey, Long> unreadableSinceNanos = new HashMap<>();
-  private final List<Locations> locationLog = new ArrayList<>();
+
   private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
-  private @Nullable PartitionSlots partitionSlots;
+  private @Nullable ReplicaPlanner replicas;
   private boolean needsReview = true;
   private boolean isReconcileScheduled;
   private boolean isBalanceScheduled;
@@ -96,6 +95,7 @@ final class Scheduler {
     topology = services.topology;
     chain = services.chain;
     lineage = new Lineage(chain);
+    orderSender = new OrderSender(chain, lineage, services.host, services.sender);
     IntStream.range(0, topology.getWorkerCount())
         .filter(topology::isLive)
         .forEach(slot -> addQueue(slot, collectsInventories));
@@ -106,6 +106,14 @@ final class Scheduler {
     isClosed = true;
   }
 
+  /** Keeps a second copy of each output from now on. */
+  void enableReplicas() {
+    if (replicas == null) {
+      replicas = new ReplicaPlanner(topology, lineage);
+      scheduleReview();
+    }
+  }
+
   void onSlotBound(int slot) {
     addQueue(slot, /* collectsInventory= */ true);
   }
@@ -113,10 +121,7 @@ final class Scheduler {
   void onSlotLost(int slot) {
     queues.remove(slot);
     for (int phase = 0; phase < lineage.getPhaseCount(); phase++) {
-      PhaseOutputs outputs = lineage.getOutputs(phase);
-      IntStream.range(0, outputs.getTaskCount())
-          .filter(task -> outputs.getSlot(task) == slot)
-          .forEach(outputs::removeOutputs);
+      lineage.getOutputs(phase).removeHolder(slot);
     }
     scheduleReview();
   }
@@ -169,6 +174,11 @@ final class Scheduler {
       TaskKey key = TaskKey.of(message.getStoring());
       endRun(queue, key, message.getTaskNanos());
       queue.storingTasks.add(key);
+    } else if (message.hasCopied()) {
+      // An earlier scheduler may have ordered the copy.
+      if (replicas != null) {
+        replicas.onCopied(TaskKey.of(message.getCopied()), queue);
+      }
     } else if (message.hasLostOutputs()) {
       applyLoss(queue, message.getLostOutputs());
     } else {
@@ -184,6 +194,8 @@ final class Scheduler {
     for (TaskReport report : inventory.getReportsList()) {
       if (lineage.getOutputs(report.getPhase()).getUnavailableTasks().get(report.getTask())) {
         lineage.addReport(report, queue.slot);
+      } else {
+        lineage.getOutputs(report.getPhase()).addReplica(report.getTask(), queue.slot);
       }
     }
     for (TaskRef task : inventory.getUnfinishedTasksList()) {
@@ -193,12 +205,15 @@ final class Scheduler {
   }
 
   private void applyReport(SlotQueue queue, TaskReport report, long taskNanos) {
-    TaskKey key = new TaskKey(report.getPhase(), report.getTask());
+    TaskKey key = TaskKey.of(report);
     endRun(queue, key, taskNanos);
     queue.storingTasks.remove(key);
     if (lineage.isNeeded(key)) {
       lineage.addReport(report, queue.slot);
       unassignedTasks.remove(key);
+      if (replicas != null) {
+        replicas.orderCopy(key, listUsableQueues());
+      }
       // A holder may have been lost during the write.
       needsReview |=
           report.getBlocksCount() > 0 && !hasLiveHolders(report, listLiveIncarnations(), 1);
@@ -255,7 +270,7 @@ final class Scheduler {
       reviewTasks();
     }
     assignTasks();
-    sendOrders();
+    queues.values().forEach(orderSender::sendOrders);
     if (lineage.getNeededTasks(lineage.getPhaseCount() - 1).isEmpty()) {
       endPhase();
     } else if (!isBalanceScheduled) {
@@ -292,13 +307,11 @@ final class Scheduler {
       PhaseOutputs outputs = lineage.getOutputs(phase);
       for (int task = 0; task < outputs.getTaskCount(); task++) {
         TaskReport report = outputs.findReport(task);
-        int slot = outputs.getSlot(task);
         outputs.setAvailable(
             task,
             report != null
                 && hasLiveHolders(report, incarnations, 1)
-                && (slot == InputFetcher.EMPTY_OUTPUT
-                    || (slot >= 0 && services.detector.isResponsive(slot))));
+                && outputs.selectHolder(task, services.detector::isResponsive));
       }
     }
     lineage.findNeededTasks();
@@ -329,6 +342,9 @@ final class Scheduler {
       }
     }
     unreadableSinceNanos.keySet().retainAll(new HashSet<>(unassignedTasks));
+    if (replicas != null) {
+      replicas.reviewCopies(listUsableQueues());
+    }
   }
 
   private void assignTasks() {
@@ -423,45 +439,6 @@ final class Scheduler {
 
   private boolean isLeaving(SlotQueue queue) {
     return topology.getPlacement().isLeaving(queue.slot);
-  }
-
-  /** Results and locations go only to workers that have a use for them. */
-  private void sendOrders() {
-    int lastPhase = lineage.getPhaseCount() - 1;
-    for (SlotQueue queue : queues.values()) {
-      var orders = queue.orders;
-      if (!queue.needsLocations
-          && orders.getAddedTasksCount() + orders.getCancelledTasksCount() == 0) {
-        continue;
-      }
-      for (int phase = 0; phase < lastPhase; phase++) {
-        Optional.ofNullable(lineage.getOutputs(phase).takeChangedLocations())
-            .ifPresent(locationLog::add);
-      }
-      orders
-          .addAllResults(chain.listResults(queue.sentResultCount))
-          .addAllLocations(locationLog.subList(queue.sentLocationCount, locationLog.size()));
-      if (!queue.hasPartitionSlots && planPartitions(chain.getPhase(lastPhase))) {
-        queue.hasPartitionSlots = true;
-        orders.setPartitionSlots(partitionSlots);
-      }
-      queue.sentResultCount = chain.getResultCount();
-      queue.sentLocationCount = locationLog.size();
-      queue.needsLocations = false;
-      if (orders.build().getSerializedSize() > 0) {
-        services.sender.accept(queue.slot, PipelineMessage.newBuilder().setOrders(orders));
-      }
-      orders.clear();
-    }
-  }
-
-  /** Returns whether {@code phase} stores blocks. */
-  private boolean planPartitions(Phase phase) {
-    if (partitionSlots == null) {
-      long[] weights = phase.listPartitionWeights();
-      partitionSlots = weights.length == 0 ? null : services.host.planPartitions(phase, weights);
-    }
-    return partitionSlots != null;
   }
 
   private void endPhase() {

@@ -48,6 +48,23 @@ final class SlotQueue {
     this.threadCount = Math.max(1, threadCount);
   }
 
+  boolean hasOrders() {
+    return orders.getAddedTasksCount()
+            + orders.getCancelledTasksCount()
+            + orders.getCopiesCount()
+            + orders.getCancelledCopiesCount()
+        > 0;
+  }
+
+  void cancelCopy(TaskKey key) {
+    for (int index = orders.getCopiesCount() - 1; index >= 0; index--) {
+      if (TaskKey.of(orders.getCopies(index).getReport()).equals(key)) {
+        orders.removeCopies(index);
+      }
+    }
+    orders.addCancelledCopies(key.toReference());
+  }
+
   boolean hasFreeThread() {
     return entries.size() < threadCount;
   }

@@ -97,6 +97,11 @@ final class TaskQueue {
     return List.copyOf(reports.values());
   }
 
+  /** Records a task whose outputs this worker has copied. */
+  void addReport(TaskReport report) {
+    reports.put(TaskKey.of(report), report);
+  }
+
   List<TaskRef> listUnfinishedTasks() {
     return entries.stream().map(entry -> entry.key.toReference()).toList();
   }

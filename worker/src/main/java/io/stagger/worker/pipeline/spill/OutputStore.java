@@ -3,14 +3,12 @@ package io.stagger.worker.pipeline.spill;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,8 +49,9 @@ public final class OutputStore implements AutoCloseable {
     return new OutputWriter(this, phase, task);
   }
 
-  public synchronized boolean hasTask(int phase, int task) {
-    return tasks.containsKey(new Key(phase, task));
+  /** Returns whether the disk could take all that this store has spilled once more. */
+  public boolean hasSpareSpace() {
+    return getSpilledBytes() == 0 || getSpilledBytes() < measureFreeBytes();
   }
 
   /** Returns all bytes that were ever written to the disk. */
@@ -133,8 +132,7 @@ public final class OutputStore implements AutoCloseable {
     if (tryReserveMemory(length)) {
       return new Segment(partitions, offsets, new Segment.InMemory(Arrays.copyOf(bytes, length)));
     }
-    long freeBytes = Files.getFileStore(directory).getUsableSpace() - RESERVED_DISK_BYTES;
-    if (length > freeBytes) {
+    if (length > measureFreeBytes()) {
       throw new IOException(
           "%s has no space left after %,d MiB of temporary files"
               .formatted(directory, getSpilledBytes() >> 20));
@@ -142,9 +140,13 @@ public final class OutputStore implements AutoCloseable {
     return Segment.spill(partitions, offsets, bytes, openFile(new Key(phase, output), length));
   }
 
-  synchronized void addTask(int phase, int task, Map<Integer, List<Segment>> segmentsByOutput) {
+  synchronized void addTask(
+      int phase,
+      int task,
+      Map<Integer, List<Segment>> segmentsByOutput,
+      Set<Integer> releasedOutputs) {
     StoredTask previous =
-        tasks.put(new Key(phase, task), new StoredTask(segmentsByOutput, new HashSet<>()));
+        tasks.put(new Key(phase, task), new StoredTask(segmentsByOutput, releasedOutputs));
     if (previous != null) {
       previous.segmentsByOutput.values().forEach(this::freeSegments);
     }
@@ -152,6 +154,11 @@ public final class OutputStore implements AutoCloseable {
 
   synchronized void freeSegments(List<Segment> segments) {
     memoryBytes -= segments.stream().mapToLong(Segment::getMemoryBytes).sum();
+  }
+
+  private long measureFreeBytes() {
+    // Unlike Files.getFileStore, this does not read the table of mounts.
+    return directory.toFile().getUsableSpace() - RESERVED_DISK_BYTES;
   }
 
   private synchronized boolean tryReserveMemory(int byteCount) {

@@ -6,8 +6,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Collects the pieces of one run of a task in segments. For one thread. */
@@ -20,6 +22,7 @@ public final class OutputWriter implements AutoCloseable {
   private final int task;
   private final int segmentBytes;
   private final Map<Integer, Output> outputs = new TreeMap<>();
+  private final Set<Integer> omittedOutputs = new HashSet<>();
   private boolean isCommitted;
 
   OutputWriter(OutputStore store, int phase, int task) {
@@ -34,6 +37,11 @@ public final class OutputWriter implements AutoCloseable {
     outputs.computeIfAbsent(output, Output::new).writePiece(partition, bytes, offset, length);
   }
 
+  /** Marks an output that the task has written, and this copy lacks. */
+  public void omitOutput(int output) {
+    omittedOutputs.add(output);
+  }
+
   /** Replaces the task's outputs in the store, and returns their sizes. */
   public List<OutputSize> commitOutputs() throws IOException {
     Map<Integer, List<Segment>> segmentsByOutput = new TreeMap<>();
@@ -41,7 +49,7 @@ public final class OutputWriter implements AutoCloseable {
       output.flushSegment();
       segmentsByOutput.put(output.index, output.segments);
     }
-    store.addTask(phase, task, segmentsByOutput);
+    store.addTask(phase, task, segmentsByOutput, omittedOutputs);
     isCommitted = true;
     return outputs.values().stream().map(Output::measureSize).toList();
   }

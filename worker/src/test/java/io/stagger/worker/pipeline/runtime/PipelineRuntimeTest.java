@@ -91,6 +91,25 @@ class PipelineRuntimeTest {
     assertThat(scenario.verifyResult()).isLessThan(IDEAL_DURATION.plusSeconds(4));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsAlthoughWorkersDieFasterThanTheirOutputsAreRecomputed(boolean killsScheduler) {
+    int workerCount = 7;
+    PipelineScenario churn = new PipelineScenario(1, workerCount, 1, 30, 4 * workerCount);
+    churn.startPipeline();
+
+    // Without a death, the pipeline takes 12 s, and repeating a task of each phase takes 3 s.
+    for (int count = 0; count < 25 && !churn.harness.isFinished(); count++) {
+      int slot = killsScheduler ? count % workerCount : 1 + count % (workerCount - 1);
+      churn.runFor(Duration.ofSeconds(1));
+      churn.harness.killWorker(slot);
+      churn.harness.bindWorker(slot);
+    }
+
+    assertThat(churn.harness.isFinished()).isTrue();
+    churn.verifyResult();
+  }
+
   @Test
   void aJoinerGetsTasks() {
     scenario.startPipeline();

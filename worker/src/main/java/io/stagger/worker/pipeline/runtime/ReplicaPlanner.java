@@ -1,0 +1,100 @@
+package io.stagger.worker.pipeline.runtime;
+
+import io.stagger.worker.pipeline.proto.CopyOrder;
+import io.stagger.worker.pipeline.proto.OutputSize;
+import io.stagger.worker.pipeline.proto.TaskReport;
+import io.stagger.worker.runtime.Topology;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Orders second copies of the outputs that may still be read. Without them, each loss repeats a
+ * share of all phases so far, and frequent losses leave no time for new tasks. With them, every
+ * byte crosses the network once more.
+ */
+final class ReplicaPlanner {
+  /** A copy passes through memory, of which it may take this part. */
+  private static final int MEMORY_DIVISOR = 8;
+
+  private record PendingCopy(int source, SlotQueue target, int releasedCount) {}
+
+  private final Topology topology;
+  private final Lineage lineage;
+  private final Map<TaskKey, PendingCopy> pendingCopies = new HashMap<>();
+  private BitSet livePhases = new BitSet();
+  private int nextTarget;
+
+  ReplicaPlanner(Topology topology, Lineage lineage) {
+    this.topology = topology;
+    this.lineage = lineage;
+  }
+
+  void onCopied(TaskKey key, SlotQueue target) {
+    PendingCopy copy = pendingCopies.get(key);
+    if (copy != null && copy.target.equals(target)) {
+      pendingCopies.remove(key);
+      lineage.getOutputs(key.phase()).addReplica(key.task(), target.slot);
+    }
+  }
+
+  /** Cancels the copies that cannot end or have no use, and orders those that are missing. */
+  void reviewCopies(List<SlotQueue> usable) {
+    livePhases = lineage.findLivePhases();
+    pendingCopies
+        .entrySet()
+        .removeIf(pending -> {
+          TaskKey key = pending.getKey();
+          PendingCopy copy = pending.getValue();
+          boolean isCancelled =
+              !canCopy(key)
+                  || lineage.getOutputs(key.phase()).getSlot(key.task()) != copy.source
+                  || lineage.getOutputs(key.phase()).countReleasedOutputs() != copy.releasedCount
+                  || !usable.contains(copy.target);
+          if (isCancelled) {
+            copy.target.cancelCopy(key);
+          }
+          return isCancelled;
+        });
+    for (int phase = lineage.getPhaseCount() - 1; phase >= 0; phase--) {
+      for (int task = 0; task < lineage.getOutputs(phase).getTaskCount(); task++) {
+        orderCopy(new TaskKey(phase, task), usable);
+      }
+    }
+  }
+
+  void orderCopy(TaskKey key, List<SlotQueue> usable) {
+    if (!canCopy(key) || pendingCopies.containsKey(key)) {
+      return;
+    }
+    PhaseOutputs outputs = lineage.getOutputs(key.phase());
+    TaskReport report = Objects.requireNonNull(outputs.findReport(key.task()));
+    List<OutputSize> sizes =
+        report.getOutputsList().stream()
+            .filter(size -> !outputs.isReleased(size.getOutput()))
+            .toList();
+    long byteCount = sizes.stream().mapToLong(PhaseOutputs::sumBytes).sum();
+    int source = outputs.getSlot(key.task());
+    for (int count = 0; count < usable.size() && !sizes.isEmpty(); count++) {
+      nextTarget = (nextTarget + 1) % usable.size();
+      SlotQueue target = usable.get(nextTarget);
+      var worker = topology.getWorker(target.slot);
+      if (!worker.getFailureDomain().equals(topology.getWorker(source).getFailureDomain())
+          && byteCount <= worker.getMemoryBytes() / MEMORY_DIVISOR) {
+        pendingCopies.put(key, new PendingCopy(source, target, outputs.countReleasedOutputs()));
+        target.orders.addCopies(
+            CopyOrder.newBuilder()
+                .setReport(report)
+                .addAllOutputs(sizes.stream().map(OutputSize::getOutput).toList()));
+        return;
+      }
+    }
+  }
+
+  private boolean canCopy(TaskKey key) {
+    return livePhases.get(key.phase())
+        && lineage.getOutputs(key.phase()).hasSingleHolder(key.task());
+  }
+}
