@@ -7,16 +7,13 @@ import static io.stagger.worker.dataset.GraphBlock.INT32;
 import io.stagger.worker.dataset.BlockHeader.Section;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
-import java.util.Arrays;
 
 /**
  * Encodes one unit as graph block 2. A counting sort orders the near edges, and treats all far ones
- * as one more row, which a radix sort then orders. Both are stable, so a row keeps the input order.
+ * as one more row, which {@link FarRows} then orders. Both are stable, so a row keeps the input
+ * order.
  */
 public final class GraphBlockWriter {
-  private static final int DIGIT_BITS = 11;
-  private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
-
   private final UnitEdges edges;
   private final int vertexCount;
   private final int[] outDegrees;
@@ -24,55 +21,31 @@ public final class GraphBlockWriter {
   /** The start of each near row, then the near edge count, then the edge count. */
   private final int[] offsets;
 
-  /** Each edge in stored order: its input index if it has a weight, and otherwise its source. */
-  private final int[] sortedEdges;
+  /** The near row of each edge, or the vertex count if the edge is far. */
+  private final int[] rows;
 
   private GraphBlockWriter(UnitEdges edges) {
     this.edges = edges;
     vertexCount = edges.ids().getCount();
     outDegrees = new int[vertexCount];
     offsets = new int[vertexCount + 2];
-    sortedEdges = new int[edges.edgeCount()];
+    rows = new int[edges.edgeCount()];
   }
 
   /**
    * Returns the block of {@code edges}, in one segment of {@code allocator}. Equal input gives
-   * equal bytes. Temporary arrays take 4 bytes an edge, 20 more a far edge, and 12 a vertex.
+   * equal bytes. Temporary arrays take 6 bytes an edge, 20 more a far edge, and 12 a vertex.
    */
   public static MemorySegment encodeBlock(UnitEdges edges, SegmentAllocator allocator) {
     edges.checkBounds();
     GraphBlockWriter writer = new GraphBlockWriter(edges);
     writer.countEdges();
-    return writer.writeBlock(writer.sortFarEdges(writer.scatterEdges()), allocator);
+    return writer.writeBlock(writer.sortFarEdges(), allocator);
   }
 
   /** Returns the far row count of a {@code block} of {@link #encodeBlock}, from its header. */
   public static int readFarRowCount(MemorySegment block) {
     return BlockHeader.readHeader(block).farRowCount();
-  }
-
-  /** Returns the near row of an edge, or the vertex count if the edge is far. */
-  private int findRow(int source, long target) {
-    long row = target - edges.firstVertex();
-    long difference = source - row;
-    // A mask, because near and far edges alternate at random.
-    long margins =
-        row
-            | (vertexCount - 1 - row)
-            | (difference - Short.MIN_VALUE)
-            | (Short.MAX_VALUE - difference);
-    int farMask = (int) (margins >> 63);
-    return ((int) row & ~farMask) | (vertexCount & farMask);
-  }
-
-  private void countEdges() {
-    int[] sources = edges.sources();
-    long[] targets = edges.targets();
-    for (int edge = 0; edge < sortedEdges.length; edge++) {
-      outDegrees[sources[edge]]++;
-      offsets[findRow(sources[edge], targets[edge]) + 1]++;
-    }
-    accumulateCounts(offsets);
   }
 
   static void accumulateCounts(int[] counts) {
@@ -81,67 +54,47 @@ public final class GraphBlockWriter {
     }
   }
 
-  private int getFarEdgeCount() {
-    return sortedEdges.length - offsets[vertexCount];
-  }
-
-  /** Fills {@link #sortedEdges}, and returns the far edges' targets, followed by a spare entry. */
-  private long[] scatterEdges() {
+  private void countEdges() {
     int[] sources = edges.sources();
     long[] targets = edges.targets();
-    boolean weighted = edges.weights() != null;
-    int[] cursors = offsets.clone();
-    long[] farTargets = new long[getFarEdgeCount() + 1];
-    int farCount = 0;
-    for (int edge = 0; edge < sortedEdges.length; edge++) {
-      int row = findRow(sources[edge], targets[edge]);
-      sortedEdges[cursors[row]++] = weighted ? edge : sources[edge];
-      farTargets[farCount] = targets[edge];
-      farCount += (vertexCount - 1 - row) >>> 31;
+    long firstVertex = edges.firstVertex();
+    for (int edge = 0; edge < rows.length; edge++) {
+      long row = targets[edge] - firstVertex;
+      // A mask, because near and far edges alternate at random.
+      long span = (sources[edge] - row - Short.MIN_VALUE) >>> Short.SIZE;
+      int farMask = (int) ((row | (vertexCount - 1 - row) | -span) >> 63);
+      int storedRow = ((int) row & ~farMask) | (vertexCount & farMask);
+      rows[edge] = storedRow;
+      offsets[storedRow + 1]++;
+      outDegrees[sources[edge]]++;
     }
-    return farTargets;
+    accumulateCounts(offsets);
   }
 
-  /** Sorts the far edges by {@code farTargets}, and returns those in order, followed by -1. */
-  private long[] sortFarEdges(long[] farTargets) {
+  private int getFarEdgeCount() {
+    return rows.length - offsets[vertexCount];
+  }
+
+  /** The value of a far edge is its input index if it has a weight, and otherwise its source. */
+  private FarRows sortFarEdges() {
     int farCount = getFarEdgeCount();
-    long[] keys = farTargets;
-    long[] nextKeys = new long[keys.length];
-    int[] values = Arrays.copyOfRange(sortedEdges, offsets[vertexCount], sortedEdges.length);
-    int[] nextValues = new int[farCount];
-    long maxTarget = Arrays.stream(keys, 0, farCount).max().orElse(0);
-    for (int shift = 0; shift < Long.SIZE && maxTarget >>> shift != 0; shift += DIGIT_BITS) {
-      sortByDigit(keys, values, shift, nextKeys, nextValues);
-      long[] spareKeys = keys;
-      keys = nextKeys;
-      nextKeys = spareKeys;
-      int[] spareValues = values;
-      values = nextValues;
-      nextValues = spareValues;
+    int[] values = new int[farCount + 1];
+    for (int edge = 0, count = 0; edge < rows.length; edge++) {
+      values[count] = edge;
+      count += (vertexCount - 1 - rows[edge]) >>> 31;
     }
-    System.arraycopy(values, 0, sortedEdges, offsets[vertexCount], farCount);
-    keys[farCount] = -1;
-    return keys;
+    long[] targets = new long[farCount];
+    boolean weighted = edges.weights() != null;
+    for (int index = 0; index < farCount; index++) {
+      int edge = values[index];
+      targets[index] = edges.targets()[edge];
+      values[index] = weighted ? edge : edges.sources()[edge];
+    }
+    return FarRows.sortEdges(targets, values, farCount);
   }
 
-  private static void sortByDigit(
-      long[] keys, int[] values, int shift, long[] sortedKeys, int[] sortedValues) {
-    int[] cursors = new int[DIGIT_MASK + 2];
-    for (int index = 0; index < values.length; index++) {
-      cursors[((int) (keys[index] >>> shift) & DIGIT_MASK) + 1]++;
-    }
-    accumulateCounts(cursors);
-    for (int index = 0; index < values.length; index++) {
-      int position = cursors[(int) (keys[index] >>> shift) & DIGIT_MASK]++;
-      sortedKeys[position] = keys[index];
-      sortedValues[position] = values[index];
-    }
-  }
-
-  private MemorySegment writeBlock(long[] farTargets, SegmentAllocator allocator) {
-    Varints.Writer targetWriter = new Varints.Writer();
-    int farRowCount = encodeTargets(farTargets, targetWriter);
-    MemorySegment targetBytes = targetWriter.toSegment();
+  private MemorySegment writeBlock(FarRows farRows, SegmentAllocator allocator) {
+    MemorySegment targetBytes = encodeTargets(farRows);
     MemorySegment idBytes = IdCodec.encodeIds(edges.ids());
     BlockHeader header =
         new BlockHeader(
@@ -150,61 +103,57 @@ public final class GraphBlockWriter {
             vertexCount,
             offsets[vertexCount],
             getFarEdgeCount(),
-            farRowCount,
+            farRows.rowCount(),
             (int) targetBytes.byteSize(),
             (int) idBytes.byteSize());
     MemorySegment block = allocator.allocate(header.computeBlockBytes()).fill((byte) 0);
     header.writeHeader(block);
     copyInts(offsets, header.sliceSection(block, Section.NEAR_OFFSETS));
-    writeNearSources(header.sliceSection(block, Section.NEAR_SOURCES));
-    writeFarSources(farTargets, header.sliceSection(block, Section.FAR_SOURCES));
-    writeWeights(header.sliceSection(block, Section.WEIGHTS));
+    MemorySegment nearSources = header.sliceSection(block, Section.NEAR_SOURCES);
+    MemorySegment.copy(sortNearSources(), 0, nearSources, INT16, 0, offsets[vertexCount]);
+    double[] weights = edges.weights();
+    if (weights != null) {
+      writeWeights(weights, farRows.values(), header.sliceSection(block, Section.WEIGHTS));
+    }
+    copyInts(farRows.values(), header.sliceSection(block, Section.FAR_SOURCES));
     copyInts(outDegrees, header.sliceSection(block, Section.OUT_DEGREES));
     header.sliceSection(block, Section.FAR_TARGETS).copyFrom(targetBytes);
     header.sliceSection(block, Section.IDS).copyFrom(idBytes);
     return block;
   }
 
-  /** Appends the distinct targets to {@code output}, and returns their count. */
-  private static int encodeTargets(long[] farTargets, Varints.Writer output) {
-    int rowCount = 0;
+  private static MemorySegment encodeTargets(FarRows farRows) {
+    Varints.Writer output = new Varints.Writer();
     long previousTarget = 0;
-    for (int edge = 0; edge + 1 < farTargets.length; edge++) {
-      if (farTargets[edge] != farTargets[edge + 1]) {
-        output.writeVarint(farTargets[edge] - previousTarget);
-        previousTarget = farTargets[edge];
-        rowCount++;
-      }
+    for (int row = 0; row < farRows.rowCount(); row++) {
+      output.writeVarint(farRows.targets()[row] - previousTarget);
+      previousTarget = farRows.targets()[row];
     }
-    return rowCount;
+    return output.toSegment();
   }
 
-  private int getSource(int storedEdge) {
-    int entry = sortedEdges[storedEdge];
-    return edges.weights() == null ? entry : edges.sources()[entry];
-  }
-
-  private void writeNearSources(MemorySegment section) {
-    for (int vertex = 0; vertex < vertexCount; vertex++) {
-      for (int edge = offsets[vertex], end = offsets[vertex + 1]; edge != end; edge++) {
-        section.setAtIndex(INT16, edge, (short) (getSource(edge) - vertex));
-      }
+  /** Returns the near sources in stored order. The far edges write to the rest of the array. */
+  private short[] sortNearSources() {
+    int[] sources = edges.sources();
+    int[] cursors = offsets.clone();
+    short[] differences = new short[rows.length];
+    for (int edge = 0; edge < rows.length; edge++) {
+      differences[cursors[rows[edge]]++] = (short) (sources[edge] - rows[edge]);
     }
+    return differences;
   }
 
-  private void writeFarSources(long[] farTargets, MemorySegment section) {
-    int nearCount = offsets[vertexCount];
-    for (int edge = 0; edge + 1 < farTargets.length; edge++) {
-      long difference = farTargets[edge] ^ farTargets[edge + 1];
-      int endBit = (int) ((difference | -difference) >>> 63) << 31;
-      section.setAtIndex(INT32, edge, getSource(nearCount + edge) | endBit);
+  /** Also replaces the input index in each of {@code farValues} by the source of that edge. */
+  private void writeWeights(double[] weights, int[] farValues, MemorySegment section) {
+    int[] cursors = offsets.clone();
+    for (int edge = 0; edge < rows.length; edge++) {
+      section.setAtIndex(FLOAT64, cursors[rows[edge]]++, weights[edge]);
     }
-  }
-
-  private void writeWeights(MemorySegment section) {
-    double[] weights = edges.weights();
-    for (int edge = 0; weights != null && edge < sortedEdges.length; edge++) {
-      section.setAtIndex(FLOAT64, edge, weights[sortedEdges[edge]]);
+    long nearCount = offsets[vertexCount];
+    for (int index = 0; index < getFarEdgeCount(); index++) {
+      int edge = farValues[index] & Integer.MAX_VALUE;
+      section.setAtIndex(FLOAT64, nearCount + index, weights[edge]);
+      farValues[index] = (farValues[index] & Integer.MIN_VALUE) | edges.sources()[edge];
     }
   }
 

@@ -31,7 +31,11 @@ public record UnitEdges(
     if (weights != null) {
       checkRange("edgeCount", edgeCount, 0, weights.length);
     }
+    long margins = 0;
     for (int edge = 0; edge < edgeCount; edge++) {
+      margins |= sources[edge] | (vertexCount - 1 - sources[edge]) | targets[edge];
+    }
+    for (int edge = 0; margins < 0 && edge < edgeCount; edge++) {
       checkRange("an edge's source", sources[edge], 0, vertexCount - 1);
       checkRange("an edge's target", targets[edge], 0, Long.MAX_VALUE);
     }

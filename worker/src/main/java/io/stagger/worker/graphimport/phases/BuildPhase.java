@@ -1,20 +1,13 @@
 package io.stagger.worker.graphimport.phases;
 
-import static io.stagger.worker.graphimport.pieces.IntegerIdPool.INTEGERS;
-
-import io.stagger.api.graph.VertexIds;
 import io.stagger.worker.dataset.GraphBlockWriter;
 import io.stagger.worker.dataset.StoredGraphMetadata;
 import io.stagger.worker.dataset.UnitEdges;
 import io.stagger.worker.graphimport.ImportSettings;
-import io.stagger.worker.graphimport.pieces.EdgeRuns;
-import io.stagger.worker.graphimport.pieces.IdPool;
-import io.stagger.worker.graphimport.pieces.PageCodec;
 import io.stagger.worker.graphimport.pieces.PieceReader;
 import io.stagger.worker.graphimport.pieces.PieceWriter;
 import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Phase;
-import io.stagger.worker.pipeline.Piece;
 import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.TaskContext;
 import java.lang.foreign.MemorySegment;
@@ -22,8 +15,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Encodes the slices of one unit as its block, and counts the edges that the cut divides. */
 final class BuildPhase implements Phase {
@@ -51,9 +42,7 @@ final class BuildPhase implements Phase {
 
   @Override
   public List<InputRange> listInputs(int task) {
-    return Stream.of(ResolvePhase.EDGES, ResolvePhase.IDS)
-        .flatMap(output -> cut.listSlices(task, output).stream())
-        .toList();
+    return new UnitReader(plan, cut, task).listInputs();
   }
 
   @Override
@@ -63,7 +52,7 @@ final class BuildPhase implements Phase {
 
   @Override
   public byte[] runTask(int task, TaskContext context) {
-    UnitEdges edges = readUnit(task, context);
+    UnitEdges edges = new UnitReader(plan, cut, task).readEdges(context);
     MemorySegment block =
         GraphBlockWriter.encodeBlock(
             edges,
@@ -116,48 +105,6 @@ final class BuildPhase implements Phase {
   @Override
   public Map<String, Double> getMetrics() {
     return metrics;
-  }
-
-  private UnitEdges readUnit(int unit, TaskContext context) {
-    int inputCount = cut.listSlices(unit, ResolvePhase.EDGES).size();
-    long firstVertex = cut.firstVertices()[unit];
-    EdgeRuns runs =
-        new PageCodec(INTEGERS).readPages(listPieces(context, 0, inputCount), settings.weighted());
-    int[] sources = new int[runs.getEdgeCount()];
-    for (int run = 0; run < runs.runCount; run++) {
-      Arrays.fill(
-          sources,
-          runs.offsets[run],
-          runs.offsets[run + 1],
-          (int) (runs.sources[run] - firstVertex));
-    }
-    return new UnitEdges(
-        firstVertex,
-        readIds(unit, listPieces(context, inputCount, 2 * inputCount)),
-        sources.length,
-        sources,
-        runs.targets,
-        settings.weighted() ? runs.weights : null);
-  }
-
-  private static List<Piece> listPieces(TaskContext context, int firstInput, int endInput) {
-    return IntStream.range(firstInput, endInput)
-        .mapToObj(context::getPieces)
-        .flatMap(List::stream)
-        .toList();
-  }
-
-  private VertexIds readIds(int unit, List<Piece> slices) {
-    IdPool pool = plan.createPool();
-    long[] ids = new long[(int) (cut.firstVertices()[unit + 1] - cut.firstVertices()[unit])];
-    int start = 0;
-    for (Piece slice : slices) {
-      PieceReader reader = new PieceReader(slice);
-      int end = start + reader.readInt();
-      pool.readIds(reader, ids, start, end);
-      start = end;
-    }
-    return pool.toVertexIds(ids, plan.isUnsigned());
   }
 
   private long countEdgesOutside(UnitEdges edges, int firstUnit, int endUnit) {

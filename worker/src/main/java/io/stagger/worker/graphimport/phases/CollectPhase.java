@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
- * Orders the edges of one range by source, replaces each id by its <em>rank</em> among the task's
+ * Orders the edges of one range by source, replaces each id by its <em>number</em> among the task's
  * distinct ids, and requests each of those once from its id range, its own included.
  *
  * <p>If the vertices were reordered, the task's sources belong to any id range. Their requests are
@@ -30,11 +30,17 @@ final class CollectPhase implements Phase {
   /** For each id range: an id array, then for each id its claimed index plus 1, or 0. */
   static final int REQUESTS = 0;
 
-  /** Pages of ranks. A run's key is the work of the rows that its source sends or receives. */
-  static final int EDGES = 1;
+  /** For each chunk of {@link #CHUNK_EDGE_COUNT} edges: the targets' numbers, then any weights. */
+  static final int TARGETS = 1;
 
-  /** The id array of the claimed vertices. */
-  static final int CLAIMED_IDS = 2;
+  /**
+   * The id array of the claimed vertices, and the array of the numbers in the order of the
+   * requests. Then three arrays with each source's number, its out-degree, and the work of its
+   * rows.
+   */
+  static final int SOURCES = 2;
+
+  static final int CHUNK_EDGE_COUNT = 1 << 13;
 
   private final RangePlan plan;
   private final IntFunction<InputRange> pages;
@@ -76,37 +82,44 @@ final class CollectPhase implements Phase {
     IdPool pool = plan.createPool();
     EdgeRuns runs = readOrderedRuns(pool, context);
     checkOutDegrees(runs, pool);
-    long[] claimedIds = Arrays.copyOf(runs.sources, claimsSources ? runs.runCount : 0);
-    long[] sortedIds = replaceIdsByRanks(runs, pool);
+    IdTable table = new IdTable(runs.runCount + runs.getEdgeCount() / 8);
+    int[] targets = table.addIds(runs.targets, runs.getEdgeCount());
+    int[] sources = table.addIds(runs.sources, runs.runCount);
+    writeTargets(targets, runs, context);
+    long[] ids = table.listIds();
+    int[] order = pool.computeOrder(ids, ids.length);
+    long[] sortedIds = Permutations.gatherLongs(ids, order);
     int[] rangeOffsets = plan.readRanges(pool).findOffsets(sortedIds);
-    int[] claims = new int[sortedIds.length];
-    for (int run = 0; run < claimedIds.length; run++) {
-      claims[(int) runs.sources[run]] = run + 1;
+    int claimedCount = claimsSources ? runs.runCount : 0;
+    int[] claims = new int[ids.length];
+    for (int run = 0; run < claimedCount; run++) {
+      claims[sources[run]] = run + 1;
     }
-    PieceWriter writer = new PieceWriter();
-    for (int range = 0; range < plan.rangeCount(); range++) {
-      int from = rangeOffsets[range];
-      int to = rangeOffsets[range + 1];
-      if (from < to) {
-        pool.writeIds(sortedIds, from, to, writer.writeNumber(to - from));
-        writer.writeInts(claims, from, to).flushPiece(context, REQUESTS, range);
-      }
-    }
-    pool.writeIdArray(claimedIds, writer);
-    writer.flushPiece(context, CLAIMED_IDS, 0);
+    writeRequests(sortedIds, Permutations.gatherInts(claims, order), rangeOffsets, pool, context);
 
-    // From here on, every vertex of this range has its index plus 1.
-    for (int rank = rangeOffsets[task]; !claimsSources && rank < rangeOffsets[task + 1]; rank++) {
-      claims[rank] = rank - rangeOffsets[task] + 1;
-    }
-    RemoteRowEstimator estimator = new RemoteRowEstimator(plan, runs, claims);
-    runs.keys = estimator.computeWorkByRun();
-    new PageCodec(INTEGERS).storeRuns(runs, context, EDGES);
-    return new PieceWriter()
-        .writeNumber(claimedIds.length)
+    int[] vertices =
+        claimsSources
+            ? sources
+            : Arrays.copyOfRange(order, rangeOffsets[task], rangeOffsets[task + 1]);
+    RemoteRowEstimator estimator =
+        new RemoteRowEstimator(plan, runs.offsets, sources, targets, ids.length);
+    long[] rowWork = estimator.computeWorkBySource(vertices);
+    long[] claimedIds = Arrays.copyOf(runs.sources, claimedCount);
+    int[] degrees = new int[runs.runCount];
+    Arrays.setAll(degrees, runs::getDegree);
+    PieceWriter writer = new PieceWriter();
+    pool.writeIdArray(claimedIds, writer);
+    writer
+        .writeIntArray(order)
+        .writeIntArray(sources)
+        .writeIntArray(degrees)
+        .writeLongArray(rowWork);
+    writer.flushPiece(context, SOURCES, 0);
+    return writer
+        .writeNumber(claimedCount)
         .writeNumber(Arrays.stream(claimedIds).map(pool::getTextLength).sum())
         .writeNumber(estimator.getRowCount())
-        .writeNumber(Arrays.stream(runs.keys).sum())
+        .writeNumber(Arrays.stream(rowWork).sum())
         .toByteArray();
   }
 
@@ -144,22 +157,28 @@ final class CollectPhase implements Phase {
     }
   }
 
-  /** Returns the distinct ids in ascending order. */
-  private static long[] replaceIdsByRanks(EdgeRuns runs, IdPool pool) {
-    IdTable table = new IdTable(runs.runCount + runs.getEdgeCount() / 8);
-    int[] targetNumbers = table.addIds(runs.targets, runs.getEdgeCount());
-    int[] sourceNumbers = table.addIds(runs.sources, runs.runCount);
-    long[] ids = table.listIds();
-    int[] order = pool.computeOrder(ids, ids.length);
-    int[] ranks = Permutations.invertOrder(order);
-    storeRanks(sourceNumbers, ranks, runs.sources);
-    storeRanks(targetNumbers, ranks, runs.targets);
-    return Permutations.gatherLongs(ids, order);
+  private static void writeTargets(int[] targets, EdgeRuns runs, TaskContext context) {
+    PieceWriter writer = new PieceWriter();
+    for (int from = 0; from < targets.length; from += CHUNK_EDGE_COUNT) {
+      int to = Math.min(targets.length, from + CHUNK_EDGE_COUNT);
+      writer.writeNumber(to - from).writeInts(targets, from, to);
+      if (runs.weighted) {
+        writer.writeDoubles(runs.weights, from, to);
+      }
+      writer.flushPiece(context, TARGETS, from / CHUNK_EDGE_COUNT);
+    }
   }
 
-  private static void storeRanks(int[] numbers, int[] ranks, long[] output) {
-    for (int index = 0; index < numbers.length; index++) {
-      output[index] = ranks[numbers[index]];
+  private static void writeRequests(
+      long[] sortedIds, int[] claims, int[] rangeOffsets, IdPool pool, TaskContext context) {
+    PieceWriter writer = new PieceWriter();
+    for (int range = 0; range + 1 < rangeOffsets.length; range++) {
+      int from = rangeOffsets[range];
+      int to = rangeOffsets[range + 1];
+      if (from < to) {
+        pool.writeIds(sortedIds, from, to, writer.writeNumber(to - from));
+        writer.writeInts(claims, from, to).flushPiece(context, REQUESTS, range);
+      }
     }
   }
 }

@@ -95,6 +95,9 @@ final class PageBuffer {
   }
 
   PieceWriter writePage(PieceWriter writer) {
+    if (hasEdges && runs.runCount > runs.getEdgeCount() * 3 / 4) {
+      runs.splitRuns();
+    }
     return codec.writePage(runs, 0, runs.runCount, writer);
   }
 
@@ -135,6 +138,7 @@ final class PageBuffer {
     long[] runSources = runs.sources;
     int[] offsets = runs.offsets;
     int runCount = runs.runCount;
+    runs.hasSingleEdges = false;
     long previousSource = runCount == 0 ? ~sources[from] : runSources[runCount - 1];
     for (int row = from; row < to; row++) {
       long difference = sources[row] ^ previousSource;

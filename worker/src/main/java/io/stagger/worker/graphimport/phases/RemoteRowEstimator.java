@@ -1,99 +1,98 @@
 package io.stagger.worker.graphimport.phases;
 
-import io.stagger.worker.graphimport.pieces.EdgeRuns;
-import java.util.Arrays;
-
 /**
  * Estimates the rows that the vertices of one range will send, before the cut exists. It counts the
  * distinct outside targets of <em>windows</em> of about a unit's size, and divides them among a
- * window's sources by their edges to the outside.
+ * window's sources by their out-degrees. Ids are numbers of {@link CollectPhase}.
  */
 final class RemoteRowEstimator {
   private final PipelineOptions options;
-  private final EdgeRuns runs;
+  private final int windowCount;
+  private final int[] offsets;
+  private final int[] sources;
+  private final int[] targets;
 
-  /** The window of each rank, or -1 if its vertex is in another range. */
-  private final int[] windows;
-
-  /** For each rank, 1 plus the last window that linked to it, or 0. */
+  /** For each number, 1 plus the last window that linked to it, or 0. */
   private final int[] lastWindows;
 
-  /** For each rank, the number of other windows that link to it. */
+  /** For each number, the count of other windows that link to it. */
   private final int[] receivedCounts;
 
   private long rowCount;
 
-  /** {@code indexes} have each rank's index in this range plus 1, or 0. They are overwritten. */
-  RemoteRowEstimator(RangePlan plan, EdgeRuns runs, int[] indexes) {
+  /** {@code offsets} have the first of {@code targets} of each of {@code sources}. */
+  RemoteRowEstimator(RangePlan plan, int[] offsets, int[] sources, int[] targets, int numberCount) {
     options = plan.options();
-    this.runs = runs;
     // A web graph has two to three units of work for each edge.
     int unitCount = options.chooseUnitCount(5 * plan.edgeCount() / 2, plan.edgeCount());
-    long windowCount = Math.max(1, Math.round((double) unitCount / plan.rangeCount()));
-    double windowsPerVertex = windowCount / (Arrays.stream(indexes).max().orElse(0) + 1.0);
-    windows = indexes;
-    for (int rank = 0; rank < windows.length; rank++) {
-      windows[rank] = indexes[rank] == 0 ? -1 : (int) (indexes[rank] * windowsPerVertex);
-    }
-    lastWindows = new int[windows.length];
-    receivedCounts = new int[windows.length];
+    windowCount = Math.max(1, Math.round((float) unitCount / plan.rangeCount()));
+    this.offsets = offsets;
+    this.sources = sources;
+    this.targets = targets;
+    lastWindows = new int[numberCount];
+    receivedCounts = new int[numberCount];
   }
 
-  /** Valid after {@link #computeWorkByRun}. */
+  /** Valid after {@link #computeWorkBySource}. */
   long getRowCount() {
     return rowCount;
   }
 
-  /** Returns the work of the rows that each source sends, or receives from inside its range. */
-  long[] computeWorkByRun() {
-    long[] work = new long[runs.runCount];
-    for (int start = 0, end = 1; end <= runs.runCount; end++) {
-      if (end == runs.runCount || getWindow(end) != getWindow(start)) {
-        distributeRows(start, end, work);
-        start = end;
-      }
+  /**
+   * Returns the work of the rows that each source sends, or receives from inside its range.
+   *
+   * @param vertices the known vertices of this range in their order, among which are the sources
+   */
+  long[] computeWorkBySource(int[] vertices) {
+    long[] work = new long[sources.length];
+    if (windowCount == 1) {
+      distributeRows(lastWindows.length - vertices.length, 0, sources.length, work);
+      return work;
     }
-    for (int run = 0; run < runs.runCount; run++) {
-      work[run] += options.computeRowWork(0, receivedCounts[(int) runs.sources[run]]);
+    for (int window = 0, from = 0, fromSource = 0; window < windowCount; window++) {
+      int to = (int) ((window + 1L) * vertices.length / windowCount);
+      int toSource = fromSource;
+      for (int vertex = from; vertex < to && toSource < sources.length; vertex++) {
+        toSource += vertices[vertex] == sources[toSource] ? 1 : 0;
+      }
+      int outsideCount = markTargets(window, offsets[fromSource], offsets[toSource]);
+      for (int vertex = from; vertex < to; vertex++) {
+        int isLinked = lastWindows[vertices[vertex]] == window + 1 ? 1 : 0;
+        receivedCounts[vertices[vertex]] -= isLinked;
+        outsideCount -= isLinked;
+      }
+      distributeRows(outsideCount, fromSource, toSource, work);
+      from = to;
+      fromSource = toSource;
+    }
+    for (int source = 0; source < sources.length; source++) {
+      work[source] += options.computeRowWork(0, receivedCounts[sources[source]]);
     }
     return work;
   }
 
-  private int getWindow(int run) {
-    return windows[(int) runs.sources[run]];
+  /** Returns the number of distinct targets of the edges, without a branch on any of them. */
+  private int markTargets(int window, int fromEdge, int toEdge) {
+    int distinctCount = 0;
+    for (int edge = fromEdge; edge < toEdge; edge++) {
+      int isFirst = (lastWindows[targets[edge]] - window - 1) >>> 31;
+      lastWindows[targets[edge]] = window + 1;
+      receivedCounts[targets[edge]] += isFirst;
+      distinctCount += isFirst;
+    }
+    return distinctCount;
   }
 
-  private void distributeRows(int fromRun, int toRun, long[] work) {
-    int window = getWindow(fromRun);
-    int[] outsideTargets = new int[runs.offsets[toRun] - runs.offsets[fromRun] + 1];
-    long[] targets = runs.targets;
-    int outsideCount = 0;
-    for (int run = fromRun, edge = runs.offsets[run]; run < toRun; run++) {
-      // No branch on the target, because inside and outside edges alternate at random.
-      for (int end = runs.offsets[run + 1]; edge != end; edge++) {
-        int target = (int) targets[edge];
-        int difference = windows[target] ^ window;
-        outsideTargets[outsideCount] = target;
-        outsideCount += (difference | -difference) >>> 31;
-      }
-      work[run] = outsideCount;
-    }
-    int windowRowCount = 0;
-    for (int index = 0; index < outsideCount; index++) {
-      int target = outsideTargets[index];
-      int isFirst = (lastWindows[target] - window - 1) >>> 31;
-      lastWindows[target] = window + 1;
-      receivedCounts[target] += isFirst;
-      windowRowCount += isFirst;
-    }
+  private void distributeRows(int windowRowCount, int fromSource, int toSource, long[] work) {
     rowCount += windowRowCount;
+    int firstEdge = offsets[fromSource];
     double workPerEdge =
-        (double) options.computeRowWork(windowRowCount, 0) / Math.max(1, outsideCount);
-    long precedingWork = 0;
-    for (int run = fromRun; run < toRun; run++) {
-      long cumulativeWork = (long) (workPerEdge * (double) work[run]);
-      work[run] = cumulativeWork - precedingWork;
-      precedingWork = cumulativeWork;
+        (double) options.computeRowWork(windowRowCount, 0)
+            / Math.max(1, offsets[toSource] - firstEdge);
+    for (int source = fromSource; source < toSource; source++) {
+      work[source] =
+          (long) (workPerEdge * (offsets[source + 1] - firstEdge))
+              - (long) (workPerEdge * (offsets[source] - firstEdge));
     }
   }
 }

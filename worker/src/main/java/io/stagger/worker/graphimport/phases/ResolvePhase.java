@@ -1,14 +1,9 @@
 package io.stagger.worker.graphimport.phases;
 
-import static io.stagger.worker.graphimport.pieces.IntegerIdPool.INTEGERS;
-
-import io.stagger.worker.graphimport.pieces.EdgeRuns;
 import io.stagger.worker.graphimport.pieces.IdPool;
-import io.stagger.worker.graphimport.pieces.PageCodec;
 import io.stagger.worker.graphimport.pieces.PieceReader;
 import io.stagger.worker.graphimport.pieces.PieceWriter;
 import io.stagger.worker.pipeline.InputRange;
-import io.stagger.worker.pipeline.OutputId;
 import io.stagger.worker.pipeline.Phase;
 import io.stagger.worker.pipeline.Piece;
 import io.stagger.worker.pipeline.Step;
@@ -20,17 +15,18 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Replaces the ranks of one range's edges by global indexes, and writes its vertices as
- * <em>slices</em> of a small fraction of a unit's work. The result cuts the slices into units.
+ * Finds the global index of each id that one range has requested, and writes its vertices as
+ * <em>slices</em> of a small fraction of a unit's work. The result cuts the slices into units. This
+ * phase reads no edge.
  */
 final class ResolvePhase implements Phase {
   static final String NAME = "resolve";
 
-  /** For each slice, the page of its edges. */
-  static final int EDGES = 0;
+  /** For each slice, its id array and then its out-degrees. */
+  static final int SLICES = 0;
 
-  /** For each slice, its id array. */
-  static final int IDS = 1;
+  /** The array of the global index of each number of {@link CollectPhase}. */
+  static final int VERTEX_BY_NUMBER = 1;
 
   private static final int SLICES_PER_UNIT = 32;
 
@@ -66,8 +62,7 @@ final class ResolvePhase implements Phase {
   @Override
   public List<InputRange> listInputs(int task) {
     return List.of(
-        InputRange.ofTask(CollectPhase.NAME, CollectPhase.EDGES, task),
-        InputRange.ofTask(CollectPhase.NAME, CollectPhase.CLAIMED_IDS, task),
+        InputRange.ofTask(CollectPhase.NAME, CollectPhase.SOURCES, task),
         InputRange.ofTask(IndexPhase.NAME, IndexPhase.VERTICES, task),
         InputRange.ofPartition(IndexPhase.NAME, IndexPhase.RESPONSES, task));
   }
@@ -75,28 +70,33 @@ final class ResolvePhase implements Phase {
   @Override
   public byte[] runTask(int task, TaskContext context) {
     IdPool pool = plan.createPool();
-    EdgeRuns runs =
-        new PageCodec(INTEGERS).readPages(context.getPieces(0), plan.getSettings().weighted());
     long[] ids = new long[totals.vertexCounts()[task]];
     int[] receivedCounts = new int[ids.length];
-    PieceReader claimed = new PieceReader(context.getPieces(1).getFirst());
-    int claimedCount = claimed.readInt();
-    pool.readIds(claimed, ids, 0, claimedCount);
-    PieceReader unclaimed = new PieceReader(context.getPieces(2).getFirst());
-    pool.readIds(unclaimed, ids, claimedCount, claimedCount + unclaimed.readInt());
-    unclaimed.readInts(receivedCounts, claimedCount, claimedCount + unclaimed.readInt());
+    PieceReader collected = new PieceReader(context.getPieces(0).getFirst());
+    int claimedCount = collected.readInt();
+    pool.readIds(collected, ids, 0, claimedCount);
+    PieceReader indexed = new PieceReader(context.getPieces(1).getFirst());
+    pool.readIds(indexed, ids, claimedCount, claimedCount + indexed.readInt());
+    indexed.readInts(receivedCounts, claimedCount, claimedCount + indexed.readInt());
 
-    long[] vertexByRank = readAddresses(context.getPieces(3));
-    for (int run = 0; run < claimedCount; run++) {
-      int rank = (int) runs.sources[run];
-      receivedCounts[run] = (int) (vertexByRank[rank] - firstVertices[task]);
-      vertexByRank[rank] = firstVertices[task] + run;
+    long[] vertexByNumber = readAddresses(context.getPieces(2), collected.readIntArray());
+    int[] sources = collected.readIntArray();
+    for (int vertex = 0; vertex < claimedCount; vertex++) {
+      receivedCounts[vertex] = (int) (vertexByNumber[sources[vertex]] - firstVertices[task]);
+      vertexByNumber[sources[vertex]] = firstVertices[task] + vertex;
     }
-    PageCodec.replaceIndexes(runs.sources, 0, runs.runCount, vertexByRank);
-    PageCodec.replaceIndexes(runs.targets, 0, runs.getEdgeCount(), vertexByRank);
-    long[] work = computeWork(runs, firstVertices[task], pool, ids, receivedCounts);
-    runs.keys = new long[0];
-    return writeSlices(runs, firstVertices[task], pool, ids, work, context);
+    new PieceWriter().writeLongArray(vertexByNumber).flushPiece(context, VERTEX_BY_NUMBER, 0);
+
+    int[] sourceDegrees = collected.readIntArray();
+    long[] rowWork = collected.readLongArray();
+    int[] degrees = new int[ids.length];
+    long[] work = computeVertexWork(pool, ids, receivedCounts);
+    for (int source = 0; source < sources.length; source++) {
+      int vertex = (int) (vertexByNumber[sources[source]] - firstVertices[task]);
+      degrees[vertex] = sourceDegrees[source];
+      work[vertex] += sourceDegrees[source] + rowWork[source];
+    }
+    return writeSlices(pool, ids, degrees, work, context);
   }
 
   @Override
@@ -107,11 +107,6 @@ final class ResolvePhase implements Phase {
   @Override
   public Step planNextStep(byte[] result) {
     return new BuildPhase(plan, UnitCut.decode(result), getMetrics());
-  }
-
-  @Override
-  public List<OutputId> listReleasedOutputs() {
-    return List.of(new OutputId(CollectPhase.NAME, CollectPhase.EDGES));
   }
 
   @Override
@@ -134,28 +129,28 @@ final class ResolvePhase implements Phase {
     return firstVertices[plan.rangeCount()];
   }
 
-  /** Returns the global index of each rank. The ranges answer in id order, as the ranks are. */
-  private long[] readAddresses(List<Piece> responses) {
+  /** Returns the global index of each number. The responses have the {@code order} of the ids. */
+  private long[] readAddresses(List<Piece> responses, int[] order) {
     List<PieceReader> readers = responses.stream().map(PieceReader::new).toList();
     int[] offsets = new int[readers.size() + 1];
     for (int piece = 0; piece < readers.size(); piece++) {
       offsets[piece + 1] = offsets[piece] + readers.get(piece).readInt();
     }
     long[] ranges = new long[offsets[readers.size()]];
+    long[] indexes = new long[ranges.length];
     long[] vertices = new long[ranges.length];
     for (int piece = 0; piece < readers.size(); piece++) {
       readers.get(piece).readLongs(ranges, offsets[piece], offsets[piece + 1]);
-      readers.get(piece).readLongs(vertices, offsets[piece], offsets[piece + 1]);
+      readers.get(piece).readLongs(indexes, offsets[piece], offsets[piece + 1]);
       int idRange = responses.get(piece).task();
       for (int rank = offsets[piece]; rank < offsets[piece + 1]; rank++) {
-        vertices[rank] += firstVertices[(int) ranges[rank] ^ idRange];
+        vertices[order[rank]] = indexes[rank] + firstVertices[(int) ranges[rank] ^ idRange];
       }
     }
     return vertices;
   }
 
-  private long[] computeWork(
-      EdgeRuns runs, long firstVertex, IdPool pool, long[] ids, int[] receivedCounts) {
+  private long[] computeVertexWork(IdPool pool, long[] ids, int[] receivedCounts) {
     long[] work = new long[ids.length];
     for (int vertex = 0; vertex < ids.length; vertex++) {
       work[vertex] =
@@ -163,40 +158,32 @@ final class ResolvePhase implements Phase {
               + pool.getTextLength(ids[vertex]) / PipelineOptions.TEXT_BYTES_PER_WORK
               + plan.options().computeRowWork(0, receivedCounts[vertex]);
     }
-    for (int run = 0; run < runs.runCount; run++) {
-      work[(int) (runs.sources[run] - firstVertex)] += runs.getDegree(run) + runs.keys[run];
-    }
     return work;
   }
 
-  /** Returns the array of the slices' vertex counts, followed by that of their work. */
+  /** Returns three arrays with each slice's vertex count, edge count and work. */
   private byte[] writeSlices(
-      EdgeRuns runs, long firstVertex, IdPool pool, long[] ids, long[] work, TaskContext context) {
-    PageCodec codec = new PageCodec(INTEGERS);
+      IdPool pool, long[] ids, int[] degrees, long[] work, TaskContext context) {
     PieceWriter writer = new PieceWriter();
     IntArrayList vertexCounts = new IntArrayList();
+    IntArrayList edgeCounts = new IntArrayList();
     LongArrayList workBySlice = new LongArrayList();
-    for (int start = 0, startRun = 0; start < ids.length; ) {
-      int end = start + 1;
-      long workSum = work[start];
-      while (end < ids.length && workSum + work[end] <= sliceWork) {
-        workSum += work[end++];
-      }
-      int endRun = startRun;
-      while (endRun < runs.runCount && runs.sources[endRun] < firstVertex + end) {
-        endRun++;
-      }
-      int slice = vertexCounts.size();
-      codec.writePage(runs, startRun, endRun, writer).flushPiece(context, EDGES, slice);
+    for (int start = 0, end = 0; start < ids.length; start = end) {
+      long workSum = 0;
+      int edgeCount = 0;
+      do {
+        workSum += work[end];
+        edgeCount += degrees[end++];
+      } while (end < ids.length && workSum + work[end] <= sliceWork);
       pool.writeIds(ids, start, end, writer.writeNumber(end - start));
-      writer.flushPiece(context, IDS, slice);
+      writer.writeInts(degrees, start, end).flushPiece(context, SLICES, vertexCounts.size());
       vertexCounts.add(end - start);
+      edgeCounts.add(edgeCount);
       workBySlice.add(workSum);
-      start = end;
-      startRun = endRun;
     }
     return writer
         .writeIntArray(vertexCounts.toIntArray())
+        .writeIntArray(edgeCounts.toIntArray())
         .writeLongArray(workBySlice.toLongArray())
         .toByteArray();
   }

@@ -11,8 +11,9 @@
  *       io.stagger.worker.graphimport.ordering}, which move each source to another range.
  *   <li>{@code collect}: groups a range's edges, and requests each distinct id from its range.
  *   <li>{@code index}: numbers the ids of a range, and answers the requests.
- *   <li>{@code resolve}: gives the edges global indexes, and cuts the vertices into small slices.
- *   <li>{@code build}: encodes consecutive slices as one unit.
+ *   <li>{@code resolve}: turns the answers into global indexes, and cuts the vertices into small
+ *       slices.
+ *   <li>{@code build}: encodes consecutive slices and their edges as one unit.
  * </ol>
  */
 package io.stagger.worker.graphimport.phases;

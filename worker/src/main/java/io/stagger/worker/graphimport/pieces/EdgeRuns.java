@@ -13,6 +13,12 @@ import java.util.Arrays;
 public final class EdgeRuns {
   public final boolean weighted;
   public int runCount;
+
+  /**
+   * If true, each run has exactly one edge, as with shuffled lines. Such runs have faster loops.
+   */
+  public boolean hasSingleEdges;
+
   public long[] sources;
 
   /** The first edge of each run, followed by the edge count. */
@@ -52,6 +58,7 @@ public final class EdgeRuns {
     System.arraycopy(ids, 0, sources, runCount, ids.length);
     Arrays.fill(offsets, runCount + 1, runCount + ids.length + 1, edgeCount);
     runCount += ids.length;
+    hasSingleEdges = false;
   }
 
   /** Returns a copy of the runs at the indexes in {@code order}, each of which occurs once. */
@@ -80,6 +87,16 @@ public final class EdgeRuns {
    * @param groupOffsets the {@link Permutations#computeGroupOffsets} of {@code groupByRun}
    */
   EdgeRuns sortByGroup(int[] groupByRun, int[] groupOffsets) {
+    if (hasSingleEdges && !hasKeys()) {
+      EdgeRuns result = new EdgeRuns(weighted, 0, runCount);
+      result.runCount = runCount;
+      result.hasSingleEdges = true;
+      result.offsets = offsets;
+      result.sources = new long[runCount];
+      Permutations.scatterLongs(sources, groupByRun, groupOffsets.clone(), result.sources);
+      scatterSingleEdges(groupByRun, groupOffsets.clone(), result);
+      return result;
+    }
     int[] edgeCursors = new int[groupOffsets.length];
     for (int run = 0; run < runCount; run++) {
       edgeCursors[groupByRun[run] + 1] += getDegree(run);
@@ -129,12 +146,40 @@ public final class EdgeRuns {
       result.offsets[run + 1] = result.offsets[run] + cursors[order[run]];
       cursors[order[run]] = result.offsets[run];
     }
+    if (hasSingleEdges) {
+      scatterSingleEdges(numbers, cursors, result);
+      return result;
+    }
     for (int run = 0; run < runCount; run++) {
       int degree = getDegree(run);
       copyEdges(offsets[run], result, cursors[numbers[run]], degree);
       cursors[numbers[run]] += degree;
     }
     return result;
+  }
+
+  private void scatterSingleEdges(int[] groups, int[] cursors, EdgeRuns output) {
+    int[] weightCursors = weighted ? cursors.clone() : cursors;
+    for (int edge = 0; weighted && edge < runCount; edge++) {
+      output.weights[weightCursors[groups[edge]]++] = weights[edge];
+    }
+    Permutations.scatterLongs(targets, groups, cursors, output.targets);
+  }
+
+  /** Gives each edge a run of its own. No run may be empty, and the arrays must have room. */
+  public void splitRuns() {
+    int edgeCount = getEdgeCount();
+    for (int run = runCount - 1; run >= 0 && offsets[run + 1] != run + 1; run--) {
+      long source = sources[run];
+      for (int edge = offsets[run + 1] - 1; edge >= offsets[run]; edge--) {
+        sources[edge] = source;
+      }
+    }
+    for (int run = 0; run <= edgeCount; run++) {
+      offsets[run] = run;
+    }
+    runCount = edgeCount;
+    hasSingleEdges = true;
   }
 
   public boolean isSortedBySource(IdPool pool) {
@@ -155,15 +200,11 @@ public final class EdgeRuns {
       offsets[mergedCount] = offsets[run + 1];
     }
     runCount = mergedCount;
+    hasSingleEdges = false;
   }
 
   private void copyEdges(int firstEdge, EdgeRuns output, int firstOutputEdge, int edgeCount) {
-    // Shuffled lines give runs of one edge, for which a call of arraycopy costs more than the copy.
-    if (edgeCount == 1) {
-      output.targets[firstOutputEdge] = targets[firstEdge];
-    } else {
-      System.arraycopy(targets, firstEdge, output.targets, firstOutputEdge, edgeCount);
-    }
+    System.arraycopy(targets, firstEdge, output.targets, firstOutputEdge, edgeCount);
     if (weighted) {
       System.arraycopy(weights, firstEdge, output.weights, firstOutputEdge, edgeCount);
     }

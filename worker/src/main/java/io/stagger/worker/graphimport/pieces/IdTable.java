@@ -16,9 +16,7 @@ public final class IdTable {
   private int shift;
   private int idCount;
 
-  /** The sum of the prefetched values, which keeps the compiler from removing their loads. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchedSum;
+  private final int[] missedIndexes = new int[BATCH_ID_COUNT];
 
   public IdTable(int expectedIdCount) {
     int slotCount = 4 * Integer.highestOneBit(Math.clamp(expectedIdCount, BATCH_ID_COUNT, 1 << 28));
@@ -53,14 +51,21 @@ public final class IdTable {
     return Arrays.copyOfRange(ids, 1, idCount + 1);
   }
 
-  /** A lookup has two dependent cache misses. Those of a batch overlap in a branch-free loop. */
+  /**
+   * A branch-free loop finds the ids that are in their first slot, so that its cache misses
+   * overlap. Only the others are probed for.
+   */
   private void addBatch(long[] values, int from, int to, int[] numbers) {
-    long sum = 0;
+    int missCount = 0;
     for (int index = from; index < to; index++) {
-      sum += ids[slots[hashId(values[index])]];
+      int entry = slots[hashId(values[index])];
+      long difference = ids[entry] ^ values[index];
+      numbers[index] = entry - 1;
+      missedIndexes[missCount] = index;
+      missCount += (int) ((difference | -difference | (entry - 1)) >>> 63);
     }
-    prefetchedSum += sum;
-    for (int index = from; index < to; index++) {
+    for (int miss = 0; miss < missCount; miss++) {
+      int index = missedIndexes[miss];
       int slot = findSlot(values[index]);
       if (slots[slot] == 0) {
         slots[slot] = ++idCount;

@@ -12,7 +12,12 @@ import java.util.List;
  * indexes in that list as if they were integer ids.
  */
 public final class PageCodec {
+  private static final int KEYS_FLAG = 1;
+  private static final int SINGLE_EDGES_FLAG = 2;
   private static final int STORED_PAGE_EDGE_COUNT = 1 << 15;
+
+  /** The integers that stand for the ids of a page. */
+  private record Columns(long[] sources, int firstSource, long[] targets, int firstTarget) {}
 
   private final IdPool pool;
   private final long[] block = new long[PieceWriter.BLOCK_VALUE_COUNT];
@@ -33,17 +38,23 @@ public final class PageCodec {
     int fromEdge = runs.offsets[fromRun];
     int toEdge = runs.offsets[toRun];
     int runCount = toRun - fromRun;
-    writer.writeNumber(toEdge - fromEdge).writeNumber(runCount).writeNumber(runs.hasKeys() ? 1 : 0);
+    writer
+        .writeNumber(toEdge - fromEdge)
+        .writeNumber(runCount)
+        .writeNumber(
+            (runs.hasKeys() ? KEYS_FLAG : 0) | (runs.hasSingleEdges ? SINGLE_EDGES_FLAG : 0));
     if (pool instanceof TextIdPool text) {
       pageIdCount = 0;
       pageIndexes = IntArrays.grow(pageIndexes, text.getIdCount());
       long[] sources = indexIds(runs.sources, fromRun, toRun);
       long[] targets = indexIds(runs.targets, fromEdge, toEdge);
       pool.writeIds(pageIds, 0, pageIdCount, writer.writeNumber(pageIdCount));
-      writeEdges(sources, 0, runs.offsets, fromRun, runCount, targets, 0, writer);
+      writer.writeDeltas(sources, 0, runCount);
+      writeEdges(runs, fromRun, toRun, new Columns(sources, 0, targets, 0), writer);
     } else {
-      writeEdges(
-          runs.sources, fromRun, runs.offsets, fromRun, runCount, runs.targets, fromEdge, writer);
+      writer.writeDeltas(runs.sources, fromRun, toRun);
+      Columns columns = new Columns(runs.sources, fromRun, runs.targets, fromEdge);
+      writeEdges(runs, fromRun, toRun, columns, writer);
     }
     if (runs.hasKeys()) {
       writer.writeLongs(runs.keys, fromRun, toRun);
@@ -87,6 +98,7 @@ public final class PageCodec {
       runCount = Math.addExact(runCount, reader.readInt());
     }
     EdgeRuns runs = new EdgeRuns(weighted, runCount, edgeCount);
+    runs.hasSingleEdges = true;
     pages.forEach(page -> appendPage(new PieceReader(page), runs));
     return runs;
   }
@@ -106,29 +118,45 @@ public final class PageCodec {
   }
 
   private void writeEdges(
-      long[] sources,
-      int firstSource,
-      int[] offsets,
-      int firstRun,
-      int runCount,
-      long[] targets,
-      int firstTarget,
-      PieceWriter writer) {
-    writer.writeDeltas(sources, firstSource, firstSource + runCount);
-    for (int start = 0; start < runCount; start += block.length) {
-      int count = Math.min(runCount - start, block.length);
-      for (int index = 0, run = firstRun + start; index < count; index++, run++) {
-        // Shuffled lines give runs of one edge, which thus take no bits.
-        block[index] = ((long) offsets[run + 1] - offsets[run]) ^ 1;
+      EdgeRuns runs, int fromRun, int toRun, Columns columns, PieceWriter writer) {
+    for (int start = 0; start < toRun - fromRun; start += block.length) {
+      int count = Math.min(toRun - fromRun - start, block.length);
+      if (runs.hasSingleEdges) {
+        subtractSources(columns, start, count);
+      } else {
+        subtractOffsets(runs.offsets, fromRun + start, count);
       }
       writer.writeLongs(block, 0, count);
     }
-    int target = firstTarget;
+    if (!runs.hasSingleEdges) {
+      writeTargets(runs, fromRun, toRun, columns, writer);
+    }
+  }
+
+  private void subtractSources(Columns columns, int start, int count) {
+    int source = columns.firstSource + start;
+    int target = columns.firstTarget + start;
+    for (int index = 0; index < count; index++) {
+      block[index] =
+          PieceWriter.encodeZigzag(
+              columns.targets[target + index] - columns.sources[source + index]);
+    }
+  }
+
+  private void subtractOffsets(int[] offsets, int firstRun, int count) {
+    for (int index = 0; index < count; index++) {
+      block[index] = (long) offsets[firstRun + index + 1] - offsets[firstRun + index];
+    }
+  }
+
+  private void writeTargets(
+      EdgeRuns runs, int fromRun, int toRun, Columns columns, PieceWriter writer) {
+    long[] targets = columns.targets;
+    int target = columns.firstTarget;
     int blockCount = 0;
-    for (int index = 0; index < runCount; index++) {
-      long source = sources[firstSource + index];
-      int end = target + offsets[firstRun + index + 1] - offsets[firstRun + index];
-      for (; target != end; target++) {
+    for (int run = fromRun; run < toRun; run++) {
+      long source = columns.sources[columns.firstSource + run - fromRun];
+      for (int end = target + runs.getDegree(run); target != end; target++) {
         block[blockCount++] = PieceWriter.encodeZigzag(targets[target] - source);
         if (blockCount == block.length) {
           writer.writeLongs(block, 0, blockCount);
@@ -139,31 +167,51 @@ public final class PageCodec {
     writer.writeLongs(block, 0, blockCount);
   }
 
-  private void appendPage(PieceReader reader, EdgeRuns runs) {
-    int fromEdge = runs.getEdgeCount();
-    int toEdge = fromEdge + reader.readInt();
-    int fromRun = runs.runCount;
-    int toRun = fromRun + reader.readInt();
-    boolean hasKeys = reader.readInt() == 1;
-    long[] textIds = pool instanceof TextIdPool ? pool.readIdArray(reader) : null;
-    reader.readDeltas(runs.sources, fromRun, toRun);
-    reader.readInts(runs.offsets, fromRun + 1, toRun + 1);
-    reader.readLongs(runs.targets, fromEdge, toEdge);
+  private static void addSourcesToSingleEdges(EdgeRuns runs, int fromRun, int toRun) {
+    int shift = runs.offsets[fromRun] - fromRun;
+    for (int run = fromRun; run < toRun; run++) {
+      runs.targets[run + shift] =
+          runs.sources[run] + PieceReader.decodeZigzag(runs.targets[run + shift]);
+      runs.offsets[run + 1] = run + shift + 1;
+    }
+  }
+
+  /** Also replaces the degrees of the runs by their offsets. */
+  private static void addSources(EdgeRuns runs, int fromRun, int toRun) {
     int[] offsets = runs.offsets;
     long[] targets = runs.targets;
-    for (int run = fromRun, edge = fromEdge; run < toRun; run++) {
+    for (int run = fromRun, edge = offsets[run]; run < toRun; run++) {
       long source = runs.sources[run];
-      int end = edge + (offsets[run + 1] ^ 1);
+      int end = edge + offsets[run + 1];
       offsets[run + 1] = end;
       for (; edge != end; edge++) {
         targets[edge] = source + PieceReader.decodeZigzag(targets[edge]);
       }
     }
+  }
+
+  private void appendPage(PieceReader reader, EdgeRuns runs) {
+    int fromEdge = runs.getEdgeCount();
+    int toEdge = fromEdge + reader.readInt();
+    int fromRun = runs.runCount;
+    int toRun = fromRun + reader.readInt();
+    int flags = reader.readInt();
+    long[] textIds = pool instanceof TextIdPool ? pool.readIdArray(reader) : null;
+    reader.readDeltas(runs.sources, fromRun, toRun);
+    if ((flags & SINGLE_EDGES_FLAG) != 0) {
+      reader.readLongs(runs.targets, fromEdge, toEdge);
+      addSourcesToSingleEdges(runs, fromRun, toRun);
+    } else {
+      runs.hasSingleEdges = false;
+      reader.readInts(runs.offsets, fromRun + 1, toRun + 1);
+      reader.readLongs(runs.targets, fromEdge, toEdge);
+      addSources(runs, fromRun, toRun);
+    }
     if (textIds != null) {
       replaceIndexes(runs.sources, fromRun, toRun, textIds);
-      replaceIndexes(targets, fromEdge, toEdge, textIds);
+      replaceIndexes(runs.targets, fromEdge, toEdge, textIds);
     }
-    if (hasKeys) {
+    if ((flags & KEYS_FLAG) != 0) {
       runs.keys = LongArrays.ensureCapacity(runs.keys, runs.sources.length);
       reader.readLongs(runs.keys, fromRun, toRun);
     }
@@ -174,7 +222,7 @@ public final class PageCodec {
   }
 
   /** Replaces each entry of a range of {@code indexes} by the entry of {@code values} at it. */
-  public static void replaceIndexes(long[] indexes, int from, int to, long[] values) {
+  private static void replaceIndexes(long[] indexes, int from, int to, long[] values) {
     for (int position = from; position < to; position++) {
       indexes[position] = values[(int) indexes[position]];
     }

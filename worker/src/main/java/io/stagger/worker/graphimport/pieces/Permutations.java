@@ -36,6 +36,13 @@ public final class Permutations {
     return selected;
   }
 
+  /** Stores each value at the entry of {@code cursors} for its group, and advances that entry. */
+  static void scatterLongs(long[] values, int[] groups, int[] cursors, long[] output) {
+    for (int index = 0; index < groups.length; index++) {
+      output[cursors[groups[index]]++] = values[index];
+    }
+  }
+
   /** Replaces each of {@code counts} by the sum of itself and all earlier ones. */
   public static int[] accumulateCounts(int[] counts) {
     for (int index = 1; index < counts.length; index++) {

@@ -129,9 +129,15 @@ public final class PieceReader {
     }
     byte[] input = bytes;
     int offset = position;
-    long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
-    for (int index = 0, bit = 0; index < count; index++, bit += width) {
-      values[from + index] = ((long) INT64.get(input, offset + (bit >>> 3)) >>> (bit & 7)) & mask;
+    if (width == Long.SIZE) {
+      for (int index = 0; index < count; index++) {
+        values[from + index] = (long) INT64.get(input, offset + Long.BYTES * index);
+      }
+    } else {
+      long mask = (1L << width) - 1;
+      for (int index = 0, bit = 0; index < count; index++, bit += width) {
+        values[from + index] = ((long) INT64.get(input, offset + (bit >>> 3)) >>> (bit & 7)) & mask;
+      }
     }
     position += (width * count + 7) >>> 3;
   }

@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /**
  * Encodes columns of unsigned numbers for {@link PieceReader}. A column is a sequence of blocks.
- * Each block has a fixed bit width or a byte length for each value, whichever is smaller, and
+ * Each block has a fixed bit width or a byte length for each value, whichever seems smaller, and
  * neither encoding branches on a value. A column's length is stored only by {@code write...Array}.
  */
 public final class PieceWriter {
@@ -22,6 +22,7 @@ public final class PieceWriter {
   /** In the place of a width: four bits of byte length for each value, then the values. */
   static final int VARIABLE_WIDTH = 65;
 
+  private static final int SAMPLED_VALUE_COUNT = 48;
   private static final int MAX_BYTE_COUNT = Integer.MAX_VALUE - 8;
 
   private final long[] block = new long[BLOCK_VALUE_COUNT];
@@ -121,14 +122,18 @@ public final class PieceWriter {
     int count = to - from;
     reserveBytes(9 * count + 2 * Long.BYTES);
     long allBits = 0;
-    long variableBytes = (count + 1L) / 2;
     for (int index = from; index < to; index++) {
       allBits |= values[index];
-      variableBytes += countBytes(values[index]);
+    }
+    // A few values suffice to choose the encoding, since either is correct.
+    int sampleCount = Math.min(count, SAMPLED_VALUE_COUNT);
+    int variableBits = 4 * sampleCount;
+    for (int index = 0; index < sampleCount; index++) {
+      variableBits += Byte.SIZE * countBytes(values[from + index]);
     }
     int width = Long.SIZE - Long.numberOfLeadingZeros(allBits);
     width = width > MAX_PACKED_WIDTH ? Long.SIZE : width;
-    if (Byte.SIZE * variableBytes < (long) width * count) {
+    if (variableBits < width * sampleCount) {
       bytes[position++] = VARIABLE_WIDTH;
       writeVariableWidth(values, from, count);
     } else {

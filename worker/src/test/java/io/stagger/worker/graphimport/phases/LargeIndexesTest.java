@@ -79,6 +79,7 @@ class LargeIndexesTest {
         // A slice with so much work is a unit of its own.
         return new PieceWriter()
             .writeIntArray(new int[] {PADDING_VERTEX_COUNT})
+            .writeIntArray(new int[1])
             .writeLongArray(new long[] {(long) PipelineOptions.VERTEX_WORK * PADDING_VERTEX_COUNT})
             .toByteArray();
       }
