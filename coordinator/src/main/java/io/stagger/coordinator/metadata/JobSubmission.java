@@ -77,7 +77,8 @@ public final class JobSubmission {
     if (entry.getLimitsSpecBytes()) {
       SpecRetention.checkSpecFits(jobs, spec);
     }
-    JobRecord.Builder job = createRecord(spec).putAllSubmitMillisByHost(entry.getMillisByHostMap());
+    JobRecord.Builder job =
+        createRecord(spec, "").putAllSubmitMillisByHost(entry.getMillisByHostMap());
     if (entry.getChecksModel()
         && !spec.getAlgorithm().isEmpty()
         && job.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_POINTS) {
@@ -98,14 +99,15 @@ public final class JobSubmission {
     return job.getId();
   }
 
-  /** Returns the record of a new job, without its id. */
-  JobRecord.Builder createRecord(JobSpec spec) {
+  /** Returns the record of a new job, without its id. {@code recomputedJobId} may be empty. */
+  JobRecord.Builder createRecord(JobSpec spec, String recomputedJobId) {
     JobRecord.Builder job =
         JobRecord.newBuilder()
             .setSpec(spec)
             .setSubmitMillis(state.getEntryMillis())
             .setSubmitCapacityBytes(
                 WorkerTable.computeMemoryCapacity(state.getWorkers().listSchedulable()))
+            .setRecomputedJobId(recomputedJobId)
             .setUploads(collectUploads(spec));
     planStages(job);
     return job;
@@ -140,7 +142,9 @@ public final class JobSubmission {
       return;
     }
     if (spec.getAlgorithm().isEmpty()) {
-      checkDatasetNameIsFree(spec.getDatasetName());
+      if (job.getRecomputedJobId().isEmpty()) {
+        checkDatasetNameIsFree(spec.getDatasetName());
+      }
       return;
     }
     // The import of earlier releases passed a hint to iteration in memory.

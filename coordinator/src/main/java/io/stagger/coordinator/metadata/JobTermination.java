@@ -130,6 +130,9 @@ public final class JobTermination {
       if (result.getEntriesCount() > 0) {
         ended.setLastRound(result).setExportVersion(state.getVersion());
       }
+    } else if (!job.getRecomputedJobId().isEmpty()) {
+      // The job's own record pins the blocks until that of the original job does.
+      RecomputeTransitions.replaceResult(state, job.getRecomputedJobId(), result);
     } else if (spec.getAlgorithm().isEmpty()) {
       state.addDataset(
           DatasetRecord.newBuilder()
@@ -138,9 +141,6 @@ public final class JobTermination {
               .setCreateMillis(state.getEntryMillis())
               .setManifest(result)
               .build());
-    } else if (!job.getRecomputedJobId().isEmpty()) {
-      // The job's own record pins the blocks until that of the original job does.
-      RecomputeTransitions.replaceResult(state, job.getRecomputedJobId(), result);
     } else {
       ended.setLastRound(result);
       if (state.getMetadataVersion() > 0 && spec.getAttachmentsCount() > 0) {

@@ -1,5 +1,6 @@
 package io.stagger.coordinator.metadata;
 
+import io.stagger.coordinator.proto.DatasetRecord;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.RecomputeStage;
@@ -8,13 +9,13 @@ import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageKind;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs finished stages again whose results no holder can serve. The earlier results stay pinned
  * until they are replaced, so that the job can return to them.
  */
-final class RecomputeTransitions {
+public final class RecomputeTransitions {
   /** PageRank cannot certify every bound that it has reached by chance. */
   private static final double MIN_TOLERANCE = 1e-10;
 
@@ -35,16 +36,25 @@ final class RecomputeTransitions {
       return;
     }
     JobRecord.Builder next =
-        job.toBuilder()
-            .putAllRequiredInputVersions(JobTermination.summarizeJob(job).getInputVersionsMap())
-            .putAllRequiredInputVersions(job.getRequiredInputVersionsMap());
+        resetStages(
+            job,
+            firstIndex,
+            new JobStage(job, firstIndex).getKind() == StageKind.STAGE_KIND_IMPORT);
     if (job.getEarlierStagesCount() == 0) {
       job.getStagesList().forEach(stage -> next.addEarlierStages(stage.toBuilder().clearAttempt()));
     }
+    jobs.putJob(next);
+  }
+
+  private static JobRecord.Builder resetStages(
+      JobRecord job, int firstIndex, boolean hasNewDataset) {
+    JobRecord.Builder next =
+        job.toBuilder()
+            .putAllRequiredInputVersions(JobTermination.summarizeJob(job).getInputVersionsMap())
+            .putAllRequiredInputVersions(job.getRequiredInputVersionsMap());
     // A graph's checkpoint has values by index, and another import may give other indexes.
     boolean keepsCheckpoints =
-        new JobStage(job, firstIndex).getKind() != StageKind.STAGE_KIND_IMPORT
-            || job.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_POINTS;
+        !hasNewDataset || job.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_POINTS;
     for (int index = firstIndex; index < job.getStagesCount(); index++) {
       StageRecord.Builder stage = next.getStagesBuilder(index);
       // Readers keep their last committed round until the stage commits another.
@@ -55,7 +65,7 @@ final class RecomputeTransitions {
       }
       stage.clearAttempt().clearResult().getViewBuilder().clearEndMillis().clearFraction();
     }
-    jobs.putJob(next);
+    return next;
   }
 
   void abandonRecomputation(String jobId) {
@@ -98,36 +108,56 @@ final class RecomputeTransitions {
     }
     JobRecord.Builder job =
         submission
-            .createRecord(spec.build())
-            .setRecomputedJobId(jobId)
+            .createRecord(spec.build(), jobId)
             .putAllRequiredInputVersions(original.getSummary().getInputVersionsMap());
     jobs.putJob(job.setId(JobTable.formatJobId(state.allocateScope())));
     return job.getId();
   }
 
+  /** Returns the result or the dataset that {@code job} has left, or null. */
+  public static @Nullable Manifest findRetainedResult(ClusterState state, JobRecord job) {
+    if (job.getState() != JobState.JOB_STATE_COMPLETE) {
+      return null;
+    } else if (job.hasLastRound()) {
+      return job.getLastRound();
+    }
+    String name = job.getSpec().getDatasetName();
+    return job.getSpec().getAlgorithm().isEmpty()
+            && state.hasDataset(name)
+            && state.getDataset(name).getCreateMillis() == job.getEndMillis()
+        ? state.getDataset(name).getManifest()
+        : null;
+  }
+
   /**
-   * Gives {@code result} to the job {@code jobId} and its waiting exports, if they still need it.
+   * Replaces the result or dataset of {@code jobId}, also in its readers, if it is still needed.
    */
   static void replaceResult(ClusterState state, String jobId, Manifest result) {
     JobRecord original = state.getJobs().findJob(jobId);
+    Manifest replaced = original == null ? null : findRetainedResult(state, original);
     if (original == null
-        || original.getState() != JobState.JOB_STATE_COMPLETE
+        || replaced == null
         || original.getExportVersion() > 0
-        || BlockTable.listBlockIds(original.getLastRound()).stream()
+        || BlockTable.listBlockIds(replaced).stream()
             .noneMatch(block -> state.getBlocks().listLiveHolders(block).isEmpty())) {
       return;
     }
-    List<JobRecord> exports =
-        state.getJobs().listActiveJobs().stream()
-            .filter(job -> job.getSpec().getExport().getSourceJobId().equals(jobId))
-            .filter(job -> job.getSource().equals(original.getLastRound()))
-            .filter(job -> !JobStage.getLastStage(job).isFinished())
-            .toList();
-    state.getJobs().putJob(original.toBuilder().setLastRound(result));
-    for (JobRecord export : exports) {
-      JobRecord.Builder next = export.toBuilder().setSource(result);
-      next.getStagesBuilder(0).clearAttempt();
-      state.getJobs().putJob(next);
+    if (original.hasLastRound()) {
+      state.getJobs().putJob(original.toBuilder().setLastRound(result));
+    } else {
+      DatasetRecord dataset = state.getDataset(original.getSpec().getDatasetName());
+      state.removeDataset(dataset.getName(), dataset.getCreateMillis());
+      state.addDataset(dataset.toBuilder().setManifest(result).build());
+    }
+    for (JobRecord reader : state.getJobs().listActiveJobs()) {
+      if (reader.getSource().equals(replaced) && !JobStage.getLastStage(reader).isFinished()) {
+        state
+            .getJobs()
+            .putJob(
+                resetStages(reader, 0, !original.hasLastRound())
+                    .clearEarlierStages()
+                    .setSource(result));
+      }
     }
   }
 }

@@ -9,6 +9,8 @@ import io.stagger.simulation.Simulator;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +84,15 @@ abstract class CoordinatorScenario {
         .getManifest()
         .getEstimate()
         .getMemoryBytes();
+  }
+
+  /** Leaves the stored blocks as the only source of the data, so that nothing can recompute it. */
+  static void deleteInput(Workload source) {
+    try {
+      Files.deleteIfExists(Path.of(source.createSpec().getInput().getLocation()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void restartWorkers(int returningCount, long memoryBytes) {

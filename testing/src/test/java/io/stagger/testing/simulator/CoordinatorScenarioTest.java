@@ -108,6 +108,7 @@ class CoordinatorScenarioTest extends CoordinatorScenario {
   void aJobFailsAndNamesTheBlockWhoseCopiesAreAllGone() {
     startCluster(2, 1L << 32);
     String jobId = submitOnDataset();
+    deleteInput(workload);
     for (WorkerSlot worker : cluster.listWorkers()) {
       worker.losePower();
       worker.replaceDisk(new SimulatedDisk());

@@ -38,6 +38,7 @@ class DifferingCopyScenarioTest extends CoordinatorScenario {
 
   @Test
   void jobFailsAndNamesABlockWithoutAMatchingCopy() throws IOException {
+    deleteInput(workload);
     BlockId id = cluster.findLeader().getState().getBlocks().listBlocks().iterator().next();
     for (var worker : cluster.listWorkers()) {
       replaceCopy(worker, id);

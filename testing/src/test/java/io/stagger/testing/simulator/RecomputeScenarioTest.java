@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +151,22 @@ class RecomputeScenarioTest extends ShortageScenario {
       assertThat(export.getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_DATA_LOST);
       assertThat(export.getFailure().getMessage()).contains("the files of 'input' have changed");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoredDatasetIsImportedAgainForTheJobsThatFillTheQueue(boolean returnsEmpty) {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    importDataset(workload.createSpec());
+    setSlowdown(500);
+    List<String> jobIds =
+        Stream.generate(() -> submitJob(createStoredSpec(workload))).limit(5).toList();
+
+    stopHolders(getRecord(jobIds.getFirst()).getSource(), jobIds.getFirst(), returnsEmpty);
+    setSlowdown(1);
+
+    jobIds.forEach(this::assertCompletesCorrectly);
+    assertCompletesCorrectly(submitJob(createStoredSpec(workload)));
   }
 
   private JobView exportResult(String jobId, String location) {

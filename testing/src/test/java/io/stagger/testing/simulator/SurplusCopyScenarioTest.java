@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies beyond two yield their space to a blocked job, and their deletion leaves two intact. */
 class SurplusCopyScenarioTest extends ShortageScenario {
@@ -264,7 +263,6 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
-  @ExpectedToFail("An empty disk has seen no newer metadata, so no worker reveals the restore.")
   void aJobWaitsForAHolderAfterAnUndeclaredRestoreIfAllReturnedWorkersHaveEmptyDisks() {
     assertJobOutlastsEmptyDisks(cluster.getConsensus()::restoreBackup);
   }
@@ -400,6 +398,7 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     List<WorkerSlot> originalHolders =
         cluster.listWorkers().stream().filter(slot -> !listFiles(slot, block).isEmpty()).toList();
     assertThat(originalHolders).hasSize(2);
+    deleteInput(kMeans);
     Backup backup = cluster.getConsensus().takeBackup();
     setSlowdown(1);
     cluster.listWorkers().forEach(NodeSlot::startIfStopped);

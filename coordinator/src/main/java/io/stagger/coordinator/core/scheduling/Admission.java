@@ -60,6 +60,7 @@ public final class Admission {
   private final Map<String, Long> diskReservationsByJob = new HashMap<>();
 
   private final Set<String> diskSuspendedJobIds = new HashSet<>();
+  private final Set<String> dataSuspendedJobIds = new HashSet<>();
   private @Nullable SurplusInputs surplusInputs;
   private Map<Long, Long> surplusBytesByIncarnation = Map.of();
 
@@ -74,6 +75,7 @@ public final class Admission {
     initialRetainedBytesByJob.keySet().retainAll(jobIds);
     diskReservationsByJob.keySet().retainAll(jobIds);
     diskSuspendedJobIds.retainAll(jobIds);
+    dataSuspendedJobIds.retainAll(jobIds);
     outOfMemory.retainJobs(jobIds);
   }
 
@@ -89,9 +91,19 @@ public final class Admission {
     }
   }
 
+  void setAwaitsData(JobRecord job, boolean awaitsData) {
+    if (awaitsData) {
+      dataSuspendedJobIds.add(job.getId());
+    } else {
+      dataSuspendedJobIds.remove(job.getId());
+    }
+  }
+
   /** Returns whether {@code job} holds neither memory nor one of the running slots. */
   boolean isSuspended(JobRecord job) {
-    return outOfMemory.isSuspended(job) || diskSuspendedJobIds.contains(job.getId());
+    return outOfMemory.isSuspended(job)
+        || diskSuspendedJobIds.contains(job.getId())
+        || dataSuspendedJobIds.contains(job.getId());
   }
 
   /**

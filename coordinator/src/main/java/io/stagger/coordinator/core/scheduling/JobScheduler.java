@@ -82,6 +82,7 @@ public final class JobScheduler {
     int earlierJobCount = 0;
     for (JobRecord job : activeJobs) {
       admission.getOutOfMemoryPolicy().recordRunningAttempts(job);
+      admission.setAwaitsData(job, aborter.getRecomputations().awaitsOtherJob(job));
       boolean isQueued = !JobTable.isAuxiliary(job) && !admission.isSuspended(job);
       if (job.getResultMayExceedDisk()
           && !admission.mayResultExceedDisk(job.getSpec(), job.getSource())) {

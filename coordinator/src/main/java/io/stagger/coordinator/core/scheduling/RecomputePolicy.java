@@ -9,6 +9,7 @@ import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.JobSubmission;
 import io.stagger.coordinator.metadata.JobTable;
+import io.stagger.coordinator.metadata.RecomputeTransitions;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
@@ -28,14 +29,16 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what follows when no holder of a job's data answers. A finished stage runs again, from an
- * input that is verified to be unchanged. The result of a complete job is computed again by a job
- * of its own, once an export needs it. A recomputation ends if the holders return or if it fails,
- * and the job then has its earlier data again. A new leader learns of a failure by trying again.
+ * input that is verified to be unchanged. A stored dataset, or a result that was never exported, is
+ * computed again by a job of its own once another job needs it. A recomputation ends if the holders
+ * return or if it fails, and the earlier data then applies again. A new leader learns of a failure
+ * by trying again.
  */
 final class RecomputePolicy {
   /** Restarted workers usually return within this time, with their blocks. */
@@ -56,7 +59,7 @@ final class RecomputePolicy {
     private long retryNanos;
     private @Nullable Obstacle obstacle;
 
-    /** For an export: the job that recomputes its source. */
+    /** The job that recomputes the dataset or result that this one reads, or empty. */
     private String recomputingJobId = "";
 
     Outage(long nowNanos) {
@@ -109,21 +112,31 @@ final class RecomputePolicy {
     }
     int stageIndex =
         job.getStagesList().stream().map(StageRecord::getResult).toList().indexOf(unreadable);
+    JobRecord producer = stageIndex < 0 ? findProducer(unreadable) : null;
     String cause =
         stageIndex >= 0
             ? findStageObstacle(new JobStage(job, stageIndex))
-            : findSourceObstacle(job, unreadable);
+            : unreadable.equals(job.getSource())
+                ? findProducerObstacle(producer)
+                : "it was uploaded";
     if (cause != null) {
       return new Obstacle(cause, false);
     }
     if (isLost || nowNanos - outage.startNanos >= GRACE_NANOS) {
-      if (stageIndex >= 0) {
+      if (producer == null) {
         proposeStage(new JobStage(job, stageIndex));
       } else {
-        proposeResult(job, outage);
+        proposeResult(job, producer.getId(), outage);
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code job} waits for another job, to which it must leave its resources. */
+  boolean awaitsOtherJob(JobRecord job) {
+    Outage outage = outagesByJob.get(job.getId());
+    JobRecord other = outage == null ? null : state.getJobs().findJob(outage.recomputingJobId);
+    return other != null && JobTable.isActive(other);
   }
 
   private void proposeStage(JobStage stage) {
@@ -135,8 +148,7 @@ final class RecomputePolicy {
                 RecomputeStage.newBuilder().setJobId(jobId).setStageIndex(stage.index())));
   }
 
-  private void proposeResult(JobRecord export, Outage outage) {
-    String sourceJobId = export.getSpec().getExport().getSourceJobId();
+  private void proposeResult(JobRecord reader, String sourceJobId, Outage outage) {
     for (JobRecord job : state.getJobs().listActiveJobs()) {
       if (job.getRecomputedJobId().equals(sourceJobId)) {
         outage.recomputingJobId = job.getId();
@@ -150,7 +162,7 @@ final class RecomputePolicy {
         failure -> {
           if (failure instanceof StaggerException refusal) {
             recordObstacle(
-                export,
+                reader,
                 new Obstacle(
                     String.valueOf(refusal.getMessage()),
                     refusal.getCode() != ErrorCode.DATA_LOST
@@ -176,17 +188,16 @@ final class RecomputePolicy {
         : null;
   }
 
-  private @Nullable String findSourceObstacle(JobRecord job, Manifest unreadable) {
-    if (!unreadable.equals(job.getSource())) {
-      return "it was uploaded";
-    } else if (!job.getSpec().hasExport()) {
-      return "dataset '%s' must be imported again".formatted(job.getSpec().getDatasetName());
-    }
-    JobRecord source = state.getJobs().findJob(job.getSpec().getExport().getSourceJobId());
-    if (source == null
-        || source.getState() != JobState.JOB_STATE_COMPLETE
-        || !source.getLastRound().equals(unreadable)) {
-      return "it is not the retained result of a complete job";
+  private @Nullable JobRecord findProducer(Manifest result) {
+    return state.getJobs().listJobs().stream()
+        .filter(job -> Objects.equals(result, RecomputeTransitions.findRetainedResult(state, job)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable String findProducerObstacle(@Nullable JobRecord source) {
+    if (source == null) {
+      return "it is not the retained result or dataset of a complete job that is still listed";
     }
     JobSpec spec = source.getSpec();
     if (source.getExportVersion() > 0) {
@@ -255,7 +266,9 @@ final class RecomputePolicy {
   boolean tryCancel(JobRecord job) {
     if (!job.getRecomputedJobId().isEmpty()) {
       JobRecord original = state.getJobs().findJob(job.getRecomputedJobId());
-      if (original == null || isReadable(original.getLastRound())) {
+      Manifest replaced =
+          original == null ? null : RecomputeTransitions.findRetainedResult(state, original);
+      if (replaced == null || isReadable(replaced)) {
         term.proposeDecision(
             "cancelling " + job.getId() + ": no result needs to be recomputed",
             LogEntry.newBuilder()
