@@ -28,6 +28,7 @@ public final class SimulatedNetwork {
   private final Set<Link> cutLinks = new HashSet<>();
   private long minDelayNanos = 50_000;
   private long maxDelayNanos = 500_000;
+  private long sendNanosPerByte;
   private double lossProbability;
   private double duplicationProbability;
 
@@ -69,6 +70,11 @@ public final class SimulatedNetwork {
     maxDelayNanos = max.toNanos();
   }
 
+  /** Makes each process send its payloads one after another, so that later messages wait. */
+  public void setSendNanosPerByte(long nanos) {
+    sendNanosPerByte = nanos;
+  }
+
   public void setLossProbability(double probability) {
     lossProbability = probability;
   }
@@ -95,6 +101,7 @@ public final class SimulatedNetwork {
     private final Peer peer;
     private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
     private Consumer<Peer> exitListener = _ -> {};
+    private long sendEndNanos;
 
     Endpoint(SimulatedProcess process, Peer peer) {
       this.process = process;
@@ -123,8 +130,12 @@ public final class SimulatedNetwork {
       // The copy is made on arrival, so a sender that reuses its buffer too early is caught.
       ByteBuffer view = payload.slice();
       Runnable arrival = () -> deliver(target, service, header, view);
+      sendEndNanos =
+          Math.max(sendEndNanos, simulator.nanoTime()) + sendNanosPerByte * view.remaining();
+      long queueNanos = sendEndNanos - simulator.nanoTime();
       if (random.nextDouble() >= lossProbability) {
-        simulator.scheduleNanos(random.nextLong(minDelayNanos, maxDelayNanos + 1), arrival);
+        simulator.scheduleNanos(
+            queueNanos + random.nextLong(minDelayNanos, maxDelayNanos + 1), arrival);
       }
       if (random.nextDouble() < duplicationProbability) {
         simulator.scheduleNanos(random.nextLong(minDelayNanos, 200 * maxDelayNanos + 1), arrival);

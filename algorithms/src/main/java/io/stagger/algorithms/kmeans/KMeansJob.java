@@ -69,6 +69,11 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
   }
 
   @Override
+  public boolean transfersWholeCache() {
+    return context.shape.transfersBounds();
+  }
+
+  @Override
   public long estimateModelMemoryBytes() {
     return MemoryEstimate.computeModelBytes(context.shape, context.clusterFormat);
   }

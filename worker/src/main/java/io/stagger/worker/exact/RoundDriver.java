@@ -66,6 +66,7 @@ final class RoundDriver<M>
   private final SliceWorkload<M> workload;
   private final WorkStealer stealer;
   private final Departure departure;
+  private final QueueDelayEstimate queueDelay;
   private final ReduceRouter router;
   private final AllReduce<M> allReduce;
   private final BatchPublisher publisher;
@@ -127,6 +128,7 @@ final class RoundDriver<M>
     workload =
         new SliceWorkload<>(loop, ownership, executor, context, store, scheduler, this::onProgress);
     stealer = new WorkStealer(loop, topology, messenger, detector, ownership, workload);
+    queueDelay = new QueueDelayEstimate(job.estimateSumBytes() > ReduceRouter.TARGET_SHARD_BYTES);
     departure = new Departure(topology, detector, context);
     router =
         new ReduceRouter(
@@ -196,6 +198,7 @@ final class RoundDriver<M>
       result.onFinishedState(next);
     } else {
       departure.startRound(!scheduler.ownsSlices() && router.isExcluded(topology.getLocalWorker()));
+      queueDelay.endRound(state.getPhase());
       catchUp.startRound(next.round());
       startRound(next.round() == repeatedRound ? next.createRepetition() : next);
       checkpoints.offerRound(next);
@@ -205,6 +208,7 @@ final class RoundDriver<M>
 
   @Override
   public void onUpdate(ShardUpdate update) {
+    queueDelay.recordUpdate(context.getEventLoop().nanoTime());
     catchUp.recordUpdate();
     models.addUpdate(update);
   }
@@ -249,7 +253,10 @@ final class RoundDriver<M>
     if (scheduler.isWaiting()) {
       allReduce.onWaitTick();
       scheduler.streamRemoteOwners().forEach(detector::probeIfSilent);
+    } else {
+      queueDelay.recordMapTime(workload.getElapsedNanos());
     }
+    detector.setQueueDelay(queueDelay.estimateDelay());
     allReduce.findRoundWithLostTotal().stream()
         .filter(round -> !catchUp.isCompletedElsewhere(round))
         .forEach(this::repeatRound);

@@ -44,6 +44,7 @@ public final class FailureDetector {
   private final BitSet suspectedWorkers = new BitSet();
   private IntConsumer onSuspicionEnd = _ -> {};
   private long tick;
+  private int minTimeoutTicks = MIN_TIMEOUT_TICKS;
 
   /** Starts high, because a stage begins by opening its connections. */
   private double peakRoundTripTicks = MIN_TIMEOUT_TICKS;
@@ -83,8 +84,14 @@ public final class FailureDetector {
     return suspectedWorkers.stream().filter(topology::isLive).toArray();
   }
 
+  /** Raises the timeout for a stage in which a probe can wait {@code delay} behind bulk data. */
+  public void setQueueDelay(Duration delay) {
+    minTimeoutTicks =
+        Math.clamp(delay.dividedBy(TICK_INTERVAL), MIN_TIMEOUT_TICKS, Integer.MAX_VALUE >> 8);
+  }
+
   public int getTimeoutTicks() {
-    return Math.max(MIN_TIMEOUT_TICKS, (int) (3 * peakRoundTripTicks));
+    return Math.max(minTimeoutTicks, (int) (3 * peakRoundTripTicks));
   }
 
   public void probeIfSilent(int worker) {

@@ -304,11 +304,11 @@ public final class WorkStealer {
     if (isLeaving(topology.getLocalWorker())) {
       return IntStream.of(candidates).filter(unit -> isSuccessor(thief.worker, unit)).toArray();
     }
-    // A worker that has just joined has measured nothing.
+
     double movedNanosPerWork =
         request.getMovedNanosPerWork() > 0
             ? request.getMovedNanosPerWork()
-            : workload.estimateMovedNanosPerWork();
+            : workload.estimateColdNanosPerWork();
     IntList units = new IntArrayList();
     double lagNanos = (double) (endNanos - thief.endNanos);
     double acceptableWork = request.getMaxWork();

@@ -19,6 +19,11 @@ public interface Workload {
   /** Returns one thread's time for a unit that it receives, with the cost of the move. */
   double estimateMovedNanosPerWork();
 
+  /** Returns the same for a worker that has just joined, and so has measured nothing. */
+  default double estimateColdNanosPerWork() {
+    return estimateMovedNanosPerWork();
+  }
+
   double getWork(int unit);
 
   /** Returns the most work that this worker has memory to accept. */

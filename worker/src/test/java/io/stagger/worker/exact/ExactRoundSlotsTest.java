@@ -96,20 +96,29 @@ class ExactRoundSlotsTest {
     ExactScenario scenario = startScenario(5, 4, 14);
     List<Integer> thieves = new ArrayList<>();
     scenario.runUntilRound(4);
-    scenario.harness.getProcess(SLOT).setSlowdown(2);
+    scenario.encodeStatesMicros = 200_000;
     scenario.setDeliveryFilter(delivery -> {
-      if (thieves.isEmpty() && delivery.receiver() == SLOT && delivery.steal().hasRequest()) {
+      if (delivery.receiver() == SLOT && delivery.steal().hasRequest()) {
         thieves.add(delivery.sender());
-        // The grant waits for the encoding of its states.
-        scenario.harness.getProcess(SLOT).setSlowdown(200);
       }
       return true;
     });
-    scenario.harness.runUntil(() -> !thieves.isEmpty());
-    scenario.harness.killWorker(thieves.getFirst());
-    scenario.harness.bindWorker(thieves.getFirst());
-    scenario.harness.getProcess(SLOT).setSlowdown(1);
+    scenario.harness.markLeaving(SLOT);
+    scenario.harness.runUntil(() -> scenario.taskCounts.containsKey("encode states"));
+    scenario.encodeStatesMicros = 500;
+    int thief = thieves.getLast();
+    scenario.harness.killWorker(thief);
+    scenario.harness.bindWorker(thief);
+    thieves.clear();
+    scenario.deliveries.clear();
     scenario.finishAndVerify();
+
+    assertThat(scenario.deliveries)
+        .filteredOn(delivery ->
+            delivery.sender() == SLOT
+                && delivery.receiver() == thief
+                && delivery.steal().hasGrant())
+        .hasSameSizeAs(thieves.stream().filter(requester -> requester == thief).toList());
   }
 
   @Test

@@ -83,6 +83,7 @@ final class ExactScenario {
   final Map<String, Integer> taskCounts = new HashMap<>();
 
   long rebuildMicros = COSTLY_REBUILD_MICROS;
+  long encodeStatesMicros = 500;
 
   /** Whether a moved slice's state has its whole cache. If not, its first map costs a rebuild. */
   private boolean sendsWholeCache;
@@ -114,6 +115,7 @@ final class ExactScenario {
           switch (name) {
             case "map" -> 3_000;
             case "rebuild" -> rebuildMicros;
+            case "encode states" -> encodeStatesMicros;
 
             case "restore" -> sendsWholeCache ? WHOLE_CACHE_RESTORE_MICROS : rebuildMicros;
             default -> 500;

@@ -34,6 +34,9 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
   /** The length of a row that each map adds under a key of its own. The model ignores it. */
   int paddingLength;
 
+  /** The unused bytes at the start of each update. */
+  int updatePaddingBytes;
+
   private final HashChainJob job;
   private final long sumBytes;
   private final int partCount;
@@ -64,14 +67,15 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
     return new Mapper(points);
   }
 
-  /** The update starts with the hash of {@code model}, so that one of another round is noticed. */
+  /** The update has the hash of {@code model}, so that one of another round is noticed. */
   @Override
   public ByteBuffer reduceShard(Model model, RowTable total) {
     long[] keys = LongStream.of(total.listKeys()).filter(key -> key < FIRST_PADDING_KEY).toArray();
     maxShardRowCount = Math.max(maxShardRowCount, keys.length);
     ByteBuffer rows = RowCodec.encodeRows(total, keys);
-    return ByteBuffer.allocate(Long.BYTES + rows.remaining())
+    return ByteBuffer.allocate(updatePaddingBytes + Long.BYTES + rows.remaining())
         .order(ByteOrder.LITTLE_ENDIAN)
+        .position(updatePaddingBytes)
         .putLong(model.hash())
         .put(rows)
         .flip();
@@ -81,7 +85,7 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
   public Model assembleModel(Model model, List<ByteBuffer> updates, ParallelLoop loop) {
     RowTable total = new RowTable();
     for (ByteBuffer update : updates) {
-      assertThat(update.getLong()).isEqualTo(model.hash());
+      assertThat(update.position(updatePaddingBytes).getLong()).isEqualTo(model.hash());
     }
     loop.forEachIndex(
         updates.size(), index -> RowCodec.addEncodings(List.of(updates.get(index)), total));

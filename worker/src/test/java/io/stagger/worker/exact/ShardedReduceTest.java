@@ -96,6 +96,45 @@ class ShardedReduceTest {
   }
 
   @Test
+  void noSliceMovesInARepeatedRound() {
+    ExactScenario scenario = createScenario(new StageHarness(9, 8), 8, 16);
+    scenario.useShardedJob(LARGE_SUM_BYTES, 1);
+    scenario.setDeliveryFilter(
+        delivery -> delivery.sender() != 0 || !delivery.message().hasTotalCopy());
+    scenario.startAttempt();
+    scenario.runUntilRound(5);
+    scenario.harness.killWorker(0);
+    scenario.harness.runUntil(() -> scenario.deliveries.getLast().message().hasRepeatedRound());
+    scenario.harness.getProcess(3).setSlowdown(4);
+    scenario.harness.getSimulator().runFor(Duration.ofMillis(20));
+    scenario.deliveries.clear();
+    scenario.finishAndVerify();
+
+    assertThat(scenario.deliveries)
+        .filteredOn(delivery -> delivery.getGrantSize() > 0)
+        .isNotEmpty()
+        .allMatch(delivery -> delivery.steal().getRound() > 5);
+  }
+
+  /** Each reducer takes about two seconds to send its updates, and its probe replies wait too. */
+  @Test
+  void suspectsNoWorkerThatIsBusySendingUpdates() {
+    ExactScenario scenario = createScenario(new StageHarness(10, 8), 8, 16);
+    scenario.useShardedJob(LARGE_SUM_BYTES, 1).updatePaddingBytes = 10_000;
+    scenario.harness.getNetwork().setSendNanosPerByte(12_000);
+    scenario.startAttempt();
+    scenario.runUntilRound(4);
+    scenario.deliveries.clear();
+    scenario.finishAndVerify();
+
+    assertThat(scenario.deliveries)
+        .filteredOn(delivery -> delivery.message().getSenderRound() > 4)
+        .isNotEmpty()
+        .noneMatch(delivery ->
+            delivery.message().getPartial().getBackup() || delivery.message().hasTotalRequest());
+  }
+
+  @Test
   void streamsSparseSumsDuringTheMaps() {
     assertThat(runWithPadding(1 << 16).deliveries)
         .anyMatch(delivery -> delivery.message().getPartial().getStreamed());

@@ -63,6 +63,10 @@ final class SliceTimes {
     return publishCost * mapNanos;
   }
 
+  boolean isRestoreCostGuessed() {
+    return transfersWholeCache && restoreCost == 0;
+  }
+
   double getMapNanos() {
     return mapNanos;
   }

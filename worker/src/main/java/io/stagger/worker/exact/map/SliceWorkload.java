@@ -91,16 +91,21 @@ public final class SliceWorkload<M> implements Workload {
   }
 
   @Override
+  public double estimateColdNanosPerWork() {
+    return scheduler.getTimes().estimateNanos(MapKind.REBUILD);
+  }
+
+  @Override
   public double getWork(int slice) {
     return 1;
   }
 
-  /**
-   * Points are mapped from their blocks, and only the partitions that this worker holds can move.
-   */
+  /** Memory sets no limit, since points are mapped from blocks that this worker holds already. */
   @Override
   public double getAcceptableWork() {
-    return Double.POSITIVE_INFINITY;
+    boolean isGuess =
+        !scheduler.getState().isAbsolute() && scheduler.getTimes().isRestoreCostGuessed();
+    return isGuess ? executor.getThreadCount() : Double.POSITIVE_INFINITY;
   }
 
   @Override

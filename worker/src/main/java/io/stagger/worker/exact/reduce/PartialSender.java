@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 final class PartialSender {
   /**
    * After a failover, workers can disagree on the role hints, and so on the reducers. After this
-   * many ticks without a message of the reduce, each also sends to the default reducers, on which
-   * all agree.
+   * many timeouts of the failure detector without a message of the reduce, each also sends to the
+   * default reducers, on which all agree.
    */
-  private static final int DEFAULT_ROUTE_TIMEOUT_TICKS = 30;
+  private static final int TIMEOUTS_UNTIL_DEFAULT_ROUTES = 5;
 
   private final ReduceRouter router;
   private final Fanout fanout;
@@ -32,6 +32,7 @@ final class PartialSender {
 
   private int[] reducers = {};
   private int waitTicks;
+  private boolean usesDefaultRoutes;
 
   PartialSender(ReduceRouter router, Fanout fanout, ReduceId id) {
     this.router = router;
@@ -45,12 +46,13 @@ final class PartialSender {
     partials.add(partial);
     headers.add(partial.createHeader(id));
     waitTicks = 0;
+    usesDefaultRoutes = false;
     updateRoutes();
   }
 
   /** Sends each shard's current reducer the partials that it lacks. */
   void updateRoutes() {
-    reducers = router.assignRoles(fanout, waitTicks < DEFAULT_ROUTE_TIMEOUT_TICKS);
+    reducers = router.assignRoles(fanout, !usesDefaultRoutes);
     for (int offset = 0; offset < reducers.length; offset++) {
       // Workers start at different shards, so that they do not all load one link at a time.
       int shard = (router.getLocalWorker() + offset) % reducers.length;
@@ -64,16 +66,16 @@ final class PartialSender {
   /** Called on each tick during which this worker has no work. */
   void onWaitTick() {
     router.probeWorkers(Arrays.stream(reducers));
-    if (++waitTicks == DEFAULT_ROUTE_TIMEOUT_TICKS) {
+    if (!usesDefaultRoutes
+        && ++waitTicks >= TIMEOUTS_UNTIL_DEFAULT_ROUTES * router.getTimeoutTicks()) {
+      usesDefaultRoutes = true;
       updateRoutes();
     }
   }
 
-  /** Restarts the timeout of the routes, unless it has expired. */
+  /** Restarts the timeout of the routes. */
   void recordProgress() {
-    if (waitTicks < DEFAULT_ROUTE_TIMEOUT_TICKS) {
-      waitTicks = 0;
-    }
+    waitTicks = 0;
   }
 
   /** Frees the partials, which no reducer needs again. */

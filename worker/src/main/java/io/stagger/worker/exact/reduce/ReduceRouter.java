@@ -32,7 +32,7 @@ public final class ReduceRouter {
   /**
    * Bounds a reducer's table, and lets a large reduce use all threads and overlap its transfers.
    */
-  private static final long TARGET_SHARD_BYTES = 8 << 20;
+  public static final long TARGET_SHARD_BYTES = 8 << 20;
 
   private static final int CANDIDATES_PER_SPARE = 8;
   private static final long MIN_LATE_TIMEOUT_NANOS = Duration.ofMillis(25).toNanos();
@@ -143,6 +143,10 @@ public final class ReduceRouter {
 
   public boolean isHealthy(int worker) {
     return isResponsive(worker) && !avoidedWorkers.get(worker) && !isExcluded(worker);
+  }
+
+  int getTimeoutTicks() {
+    return detector.getTimeoutTicks();
   }
 
   boolean isResponsive(int worker) {
