@@ -5,7 +5,6 @@ import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.exact.ExactRoundStage;
 import io.stagger.worker.export.ExportStage;
 import io.stagger.worker.fixedpoint.FixedPointStage;
-import io.stagger.worker.fixedpoint.eager.EagerStage;
 import io.stagger.worker.graphimport.GraphImportStage;
 import io.stagger.worker.graphimport.VertexJoinStage;
 import io.stagger.worker.listing.ListingStage;
@@ -17,12 +16,6 @@ import java.nio.file.Path;
 /** Chooses the stage class for an assignment. */
 public final class StageFactory {
   private StageFactory() {}
-
-  private static Stage createFixedPointStage(StageContext context) {
-    return context.getAssignment().hasGrid()
-        ? new EagerStage(context)
-        : new FixedPointStage(context);
-  }
 
   /** Temporary files go to the system's directory for them. */
   public static Stage createStage(StageContext context) {
@@ -40,7 +33,7 @@ public final class StageFactory {
           graph ? new GraphImportStage(context, spillDirectory) : new PointImportStage(context);
       case STAGE_KIND_JOIN -> new VertexJoinStage(context, spillDirectory);
       case STAGE_KIND_ITERATE ->
-          graph ? createFixedPointStage(context) : new ExactRoundStage(context);
+          graph ? new FixedPointStage(context) : new ExactRoundStage(context);
       case STAGE_KIND_EXPORT -> ExportStage.createStage(context);
       case STAGE_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("unknown stage kind " + assignment.getKindValue());

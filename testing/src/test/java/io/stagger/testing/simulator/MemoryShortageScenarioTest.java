@@ -72,7 +72,8 @@ class MemoryShortageScenarioTest extends ShortageScenario {
   void workersThatHoldNoBlockGetPartitionsAfterAnError() {
     startWithoutLastWorkers(4, 2);
     importDataset(workload.createSpec());
-    failTasksWhile(stage -> Set.copyOf(stage.getAssignment().getInitialOwnersList()).size() < 4);
+    failTasksWhile(
+        stage -> Set.copyOf(stage.getAssignment().getGrid().getHomeSlotsList()).size() < 4);
     String jobId = submitJob(createStoredSpec(workload));
     simulator.runFor(Duration.ofSeconds(10));
     assertThat(getJob(jobId).getWaitReason()).contains("out of memory");
@@ -91,7 +92,8 @@ class MemoryShortageScenarioTest extends ShortageScenario {
     String jobId = submitJob(createStoredSpec(workload));
     runUntil(() -> getLastStage(jobId).isRunning());
 
-    assertThat(getLastStage(jobId).getAssignment().getInitialOwnersList()).contains(0, 1, 2, 3);
+    assertThat(getLastStage(jobId).getAssignment().getGrid().getHomeSlotsList())
+        .contains(0, 1, 2, 3);
     assertCompletesCorrectly(jobId);
   }
 

@@ -99,14 +99,14 @@ class SurplusCopyScenarioTest extends ShortageScenario {
 
   @Test
   void aJobThatMapsNoDeletedCopyKeepsItsAttempt() {
-    client.call(service -> service.deleteDataset("stored", 0).thenApply(_ -> "stored"));
-    importDataset(workload.createSpec());
-    datasetBlocks =
-        BlockTable.listBlockIds(cluster.findLeader().getState().getDataset("stored").getManifest());
     createSurplusCopies();
     setSlowdown(1000);
-    String jobId = submitJob(createStoredSpec(workload).putParameters("rounds", "20"));
-    runUntil(() -> getLastStage(jobId).isRunning());
+    // The job maps only its own dataset, which has no surplus copy.
+    String jobId = submitJob(workload.createSpec().putParameters("rounds", "20"));
+    runUntil(() ->
+        getJob(jobId).getStagesCount() > 1
+            && getJob(jobId).getAccepted()
+            && getLastStage(jobId).isRunning());
     cluster.listWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(0));
     setSlowdown(1);
 
@@ -115,7 +115,7 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     cluster.listWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(LARGE_DISK_BYTES));
 
     assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
-    assertThat(getJob(jobId).getStages(0).getAttemptCount()).isOne();
+    assertThat(getJob(jobId).getStages(1).getAttemptCount()).isOne();
   }
 
   @Test

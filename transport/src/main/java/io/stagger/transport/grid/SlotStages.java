@@ -14,17 +14,13 @@ public final class SlotStages {
         && switch (kind) {
           case STAGE_KIND_IMPORT -> isGraph || importsPointsInSlots(spec);
           case STAGE_KIND_JOIN -> true;
-          case STAGE_KIND_ITERATE -> !isGraph || iteratesGraphInSlots(spec);
+          case STAGE_KIND_ITERATE -> true;
           case STAGE_KIND_EXPORT, STAGE_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
         };
   }
 
   private static boolean importsPointsInSlots(JobSpec spec) {
     return isSelected(spec, "point-import");
-  }
-
-  private static boolean iteratesGraphInSlots(JobSpec spec) {
-    return isSelected(spec, "fixed-point");
   }
 
   /** The tuning switch {@code slots} lists the runtimes that use slots before they are defaults. */

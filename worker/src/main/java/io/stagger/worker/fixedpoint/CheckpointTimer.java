@@ -8,14 +8,14 @@ import java.time.Duration;
  * first checkpoint after it, and later delays equal the time since that fault, up to the interval.
  * So at any rate of faults, a stage soon commits at least half of its work between two of them.
  */
-public final class CheckpointTimer {
+final class CheckpointTimer {
   private final EventLoop loop;
   private final long intervalNanos;
   private long minDelayNanos;
   private long faultNanos;
   private long dueNanos;
 
-  public CheckpointTimer(EventLoop loop, Duration interval, int earlierAttemptCount) {
+  CheckpointTimer(EventLoop loop, Duration interval, int earlierAttemptCount) {
     this.loop = loop;
     intervalNanos = interval.toNanos();
     minDelayNanos = intervalNanos >> Math.min(earlierAttemptCount, Long.SIZE - 1);
@@ -23,21 +23,21 @@ public final class CheckpointTimer {
     dueNanos = faultNanos + minDelayNanos;
   }
 
-  public boolean isDue() {
+  boolean isDue() {
     return loop.nanoTime() - dueNanos >= 0;
   }
 
-  public void onSnapshotStarted() {
+  void onSnapshotStarted() {
     long nowNanos = loop.nanoTime();
     dueNanos = nowNanos + Math.clamp(nowNanos - faultNanos, minDelayNanos, intervalNanos);
   }
 
   /** A snapshot that cannot commit must not postpone the next one. */
-  public void onSnapshotAbandoned() {
+  void onSnapshotAbandoned() {
     dueNanos = loop.nanoTime();
   }
 
-  public void onWorkersLost() {
+  void onWorkersLost() {
     minDelayNanos /= 2;
     faultNanos = loop.nanoTime();
     dueNanos = faultNanos + Math.min(dueNanos - faultNanos, minDelayNanos);

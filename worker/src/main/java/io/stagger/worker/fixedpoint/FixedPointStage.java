@@ -1,7 +1,5 @@
 package io.stagger.worker.fixedpoint;
 
-import static java.util.Objects.requireNonNull;
-
 import io.stagger.api.JobParameters;
 import io.stagger.api.fixedpoint.FixedPointAlgorithm;
 import io.stagger.api.fixedpoint.GraphSummary;
@@ -9,11 +7,16 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.dataset.StoredGraphMetadata;
-import io.stagger.worker.dataset.Version1Converter;
+import io.stagger.worker.fixedpoint.proto.Message;
+import io.stagger.worker.fixedpoint.unit.UnitJob;
+import io.stagger.worker.input.InputListing;
+import io.stagger.worker.runtime.Channel;
 import io.stagger.worker.runtime.RuntimeStage;
 import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.StageContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ITERATE stage of a fixed-point job. It creates the job on a compute thread, and then starts
- * the {@link StepDriver}.
+ * the {@link Driver}.
  */
 public final class FixedPointStage extends RuntimeStage {
-  private @Nullable StepDriver driver;
+  /** Deferring these in the core would also defer the answers to probes. */
+  private final List<Runnable> earlyChanges = new ArrayList<>();
+
+  private @Nullable Driver driver;
 
   public FixedPointStage(StageContext context) {
     super(context);
@@ -32,30 +38,47 @@ public final class FixedPointStage extends RuntimeStage {
 
   @Override
   public void start() {
+    StageAssignment assignment = context.getAssignment();
+    if (!assignment.hasGrid()) {
+      context.restartStage("an earlier release has started this attempt without a grid");
+      return;
+    }
     FixedPointAlgorithm algorithm = (FixedPointAlgorithm) context.getAlgorithm();
     JobParameters parameters = context.getParameters();
-    GraphSummary graph = summarizeGraph(context.getAssignment());
-    // All workers must derive the roles of the first step from the same placement.
-    deferPlacementChanges();
+    StoredGraphMetadata graph =
+        StoredGraphMetadata.decode(assignment.getSource().getMetadata().asReadOnlyByteBuffer());
+    Map<String, GraphSummary.ValueStatistics> statistics = summarizeVertexValues(assignment);
+    // All workers must derive the first epoch from the same placement.
+    Placement firstPlacement = topology.getPlacement();
     executor.submitTask(
         TaskExecutor.Priority.NORMAL,
         "create job",
-        () -> algorithm.createJob(parameters, graph),
+        () -> UnitJob.create(algorithm, parameters, graph, statistics),
         job -> {
-          driver =
-              new StepDriver(
-                  context, topology, messenger, detector, executor, checkpointer, graph, job);
-          driver.start();
-          resumePlacementChanges();
+          Channel<Message> channel = messenger.getChannel(Envelope.Channel.EXCHANGE);
+          driver = new Driver(context, topology, channel, detector, executor, checkpointer, job);
+          driver.start(
+              firstPlacement,
+              assignment.getCheckpoint().getEntriesCount() > 0
+                  || statistics.containsKey(InputListing.WARM_START));
+          earlyChanges.forEach(Runnable::run);
+          earlyChanges.clear();
+          messenger.setReceiver(Envelope.Channel.EXCHANGE, Message.parser(), driver::onMessage);
+          detector.start(driver);
         });
   }
 
   @Override
-  protected void onWorkersLost(Placement previous, Placement current) {
-    requireNonNull(driver).onWorkersLost(previous, current);
+  protected void applyPlacement(Placement previous, Placement current) {
+    if (driver == null) {
+      earlyChanges.add(() -> applyPlacement(previous, current));
+    } else {
+      driver.applyPlacement(previous, current);
+    }
   }
 
-  private static GraphSummary summarizeGraph(StageAssignment assignment) {
+  private static Map<String, GraphSummary.ValueStatistics> summarizeVertexValues(
+      StageAssignment assignment) {
     Manifest manifest = assignment.getVertexValues();
     List<String> names =
         manifest.getEntriesList().stream().map(ManifestEntry::getRole).distinct().toList();
@@ -67,10 +90,6 @@ public final class FixedPointStage extends RuntimeStage {
               manifest.getSummary().getMetricsOrDefault(name + ".sum", 0),
               manifest.getSummary().getMetricsOrDefault(name + ".min", 0)));
     }
-    return new GraphSummary(
-        Version1Converter.toGraphMetadata(
-            StoredGraphMetadata.decode(
-                assignment.getSource().getMetadata().asReadOnlyByteBuffer())),
-        statistics);
+    return statistics;
   }
 }

@@ -3,6 +3,7 @@ package io.stagger.worker.fixedpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.transport.proto.CommitKind;
+import io.stagger.worker.fixedpoint.proto.Epoch;
 import io.stagger.worker.node.StageHarness;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,6 @@ class CheckpointProgressTest {
   CheckpointProgressTest() {
     fixture
         .spec
-        .putTuning("group-rounds", "1")
         .putTuning("checkpoint-interval-millis", Long.toString(CHECKPOINT_INTERVAL.toMillis()))
         .putParameters("tolerance", "1e-10");
     fixture.nanosPerWork = 40_000;
@@ -41,7 +41,9 @@ class CheckpointProgressTest {
 
   @Test
   void repeatsACheckpointThatATakeoverHasAbandoned() {
-    fixture.filter = (_, _, message) -> !message.hasValues() || pauseWorker();
+    fixture.filter =
+        (_, _, message) ->
+            fixture.getEpoch(message).getSnapshot() == Epoch.Snapshot.NONE || pauseWorker();
     fixture.startAttempt();
     harness.runUntil(harness.getProcess(4)::isPaused);
 
@@ -49,7 +51,7 @@ class CheckpointProgressTest {
 
     assertThat(harness.listCommits())
         .extracting(StageHarness.Commit::kind)
-        .containsExactly(CommitKind.COMMIT_KIND_CHECKPOINT);
+        .containsOnlyOnce(CommitKind.COMMIT_KIND_CHECKPOINT);
     fixture.awaitCertifiedRanks();
   }
 

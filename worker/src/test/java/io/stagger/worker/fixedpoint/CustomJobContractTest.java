@@ -40,7 +40,7 @@ class CustomJobContractTest {
 
   private static void assertCompletesWithinTolerance(FixedPointFixture fixture, DiffusionJob job) {
     fixture.harness.runUntil(
-        () -> fixture.harness.isFinished() || fixture.directives.size() > MAX_STEP_COUNT);
+        () -> fixture.harness.isFinished() || fixture.countRounds() > MAX_STEP_COUNT);
     assertThat(fixture.harness.isFinished()).as("finished in %d steps", MAX_STEP_COUNT).isTrue();
     Manifest result = fixture.harness.awaitFinalCommit();
     double errorBound = FixedPointFixture.getErrorBound(result);
@@ -175,6 +175,8 @@ class CustomJobContractTest {
         .getSimulator()
         .schedule(Duration.ofSeconds(20), () -> fixture.harness.killWorker(lostWorker));
     assertCompletesWithinTolerance(fixture, job);
-    assertThat(fixture.countPartitions(1)).isPositive();
+    assertThat(fixture.countTasks(1)).isPositive();
+    assertThat(fixture.epochs.values())
+        .noneMatch(epoch -> epoch.getExcludedSlotsList().contains(1));
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.SyncMode;
-import io.stagger.worker.fixedpoint.proto.Directive;
+import io.stagger.worker.fixedpoint.proto.Epoch;
 import io.stagger.worker.node.StageHarness;
 import java.time.Duration;
 import java.util.Collections;
@@ -24,23 +24,24 @@ class FixedPointFaultTest {
   private static final int WORKER_COUNT = 9;
 
   /** Returns a job that takes several virtual seconds. */
-  private static FixedPointFixture createFixture(long seed, String groupRounds) {
+  private static FixedPointFixture createFixture(long seed, int groupSize) {
     FixedPointFixture fixture = new FixedPointFixture(seed, WORKER_COUNT);
-    fixture.spec.putTuning("group-rounds", groupRounds).putParameters("tolerance", "1e-10");
+    fixture.harness.useGrid(groupSize);
+    fixture.spec.putParameters("tolerance", "1e-10");
     fixture.nanosPerWork = 10_000;
     return fixture;
   }
 
   @Test
   void recoversWhenOwnerDiesAfterPartialPublish() {
-    FixedPointFixture fixture = createFixture(1, "1");
+    FixedPointFixture fixture = createFixture(1, 3);
     int owner = 4;
     Set<Integer> suppliedWorkers = new HashSet<>();
     fixture.filter =
         (sender, receiver, message) ->
             sender != owner
-                || fixture.getDirective(message.versions().getStep()).getProgress().getExchanges()
-                    < 6
+                || !message.hasFrame()
+                || fixture.countRounds() < 6
                 || receiver == owner
                 || (suppliedWorkers.size() < 3 && suppliedWorkers.add(receiver));
     fixture.startAttempt();
@@ -55,17 +56,20 @@ class FixedPointFaultTest {
 
   /** In a grid of 25 workers, each publishes to eight others. */
   @ParameterizedTest
-  @CsvSource({"1, 0", "1, 12", "2, 0", "2, 12"})
-  void recoversWhenOwnerDiesAfterFeedingFiveOthers(String groupRounds, int owner) {
+  @CsvSource({"5, 0", "5, 12", "25, 0", "25, 12"})
+  void recoversWhenOwnerDiesAfterFeedingFiveOthers(int groupSize, int owner) {
     FixedPointFixture fixture = new FixedPointFixture(1, 25);
-    fixture.spec.putTuning("group-rounds", groupRounds).putParameters("tolerance", "1e-10");
+    fixture.harness.useGrid(groupSize);
+    fixture.spec.putParameters("tolerance", "1e-10");
     fixture.nanosPerWork = 10_000;
     Set<Integer> fedWorkers = new HashSet<>();
     Set<Integer> unfedWorkers = new HashSet<>();
     fixture.filter =
         (sender, receiver, message) -> {
-          Directive directive = fixture.getDirective(message.versions().getStep());
-          if (sender != owner || receiver == owner || directive.getProgress().getExchanges() < 6) {
+          if (sender != owner
+              || receiver == owner
+              || !message.hasFrame()
+              || fixture.countRounds() < 6) {
             return true;
           }
           boolean isFed = fedWorkers.size() < 5 || fedWorkers.contains(receiver);
@@ -84,13 +88,13 @@ class FixedPointFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, true", "1, false", "2, true", "2, false"})
-  void recoversWhenWorkerDiesDuringHandover(String groupRounds, boolean killsPreviousOwner) {
-    FixedPointFixture fixture = createFixture(2, groupRounds);
+  @CsvSource({"3, true", "3, false", "9, true", "9, false"})
+  void recoversWhenWorkerDiesDuringHandover(int groupSize, boolean killsPreviousOwner) {
+    FixedPointFixture fixture = createFixture(2, groupSize);
     AtomicInteger killedWorker = new AtomicInteger(-1);
     fixture.filter =
         (sender, receiver, message) ->
-            !message.hasValues()
+            !message.hasUnitState()
                 || killedWorker.compareAndSet(-1, killsPreviousOwner ? sender : receiver)
                 || sender != killedWorker.get();
     fixture.setSlowdown(3, 3);
@@ -105,12 +109,12 @@ class FixedPointFaultTest {
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
   void repeatsGlobalRoundWhenWorkerDiesDuringIt(int worker) {
     FixedPointFixture fixture = new FixedPointFixture(3, WORKER_COUNT);
-    fixture.spec.putTuning("group-rounds", "2");
+
     Set<Integer> frozenWorkers = new HashSet<>();
     fixture.filter =
         (sender, _, message) -> {
-          if (fixture.getDirective(message.versions().getStep()).getSnapshot()
-              != Directive.Snapshot.NONE) {
+          if (message.hasFrame()
+              && fixture.getEpoch(message).getSnapshot() != Epoch.Snapshot.NONE) {
             frozenWorkers.add(sender);
           }
           return true;
@@ -123,12 +127,12 @@ class FixedPointFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2"})
-  void movesPartitionsFromSlowWorkerAndBackOnce(String groupRounds) {
-    FixedPointFixture fixture = createFixture(4, groupRounds);
+  @ValueSource(ints = {3, 9})
+  void movesPartitionsFromSlowWorkerAndBackOnce(int groupSize) {
+    FixedPointFixture fixture = createFixture(4, groupSize);
     fixture.setSlowdown(0, 3);
     fixture.startAttempt();
-    fixture.harness.runUntil(() -> fixture.countPartitions(0) < 3);
+    fixture.harness.runUntil(() -> fixture.countUnits(0) < 3);
     fixture.setSlowdown(0, 1);
     fixture.harness.runUntil(() -> fixture.harness.getStatistics(0).getReassignedPartitions() > 3);
 
@@ -139,7 +143,7 @@ class FixedPointFaultTest {
 
   @Test
   void movesEachPartitionOnceWhileWorkerStaysSlow() {
-    FixedPointFixture fixture = createFixture(5, "2");
+    FixedPointFixture fixture = createFixture(5, 3);
     fixture.setSlowdown(5, 3);
     fixture.startAttempt();
 
@@ -148,25 +152,25 @@ class FixedPointFaultTest {
         .isNotEmpty()
         .doesNotHaveDuplicates()
         .allMatch(partition -> partition / 6 == 5);
-    assertThat(fixture.getPlan().getLaggingWorkersList()).containsExactly(5);
+    assertThat(fixture.slowWorkers).containsExactly(5);
   }
 
   /** Workers 0, 3 and 6 are reducers, every worker is a relay, and any can become the root. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
   void finishesWithoutSilentWorkerThatIsNeverDeclaredLost(int worker) {
-    FixedPointFixture fixture = createFixture(6, "2");
+    FixedPointFixture fixture = createFixture(6, 3);
     fixture.startAttempt();
     fixture.harness.getSimulator().runFor(Duration.ofMillis(700));
     fixture.harness.getProcess(worker).kill();
 
     fixture.awaitCertifiedRanks();
-    assertThat(fixture.countPartitions(worker)).isZero();
+    assertThat(fixture.countUnits(worker)).isZero();
   }
 
   @Test
   void restartsFromCheckpointWithFewerWorkers() {
-    FixedPointFixture fixture = createFixture(7, "1");
+    FixedPointFixture fixture = createFixture(7, 3);
     fixture.spec.putTuning("checkpoint-interval-millis", "1000");
     fixture.startAttempt();
     fixture.harness.runUntil(() -> !fixture.harness.listCommits().isEmpty());
@@ -192,7 +196,7 @@ class FixedPointFaultTest {
     double[] teleport = {0, 0, 0, 1};
     fixture.addVertexValues("teleport", teleport);
     fixture.addVertexValues("warm-start", new double[] {1, Double.NaN, Double.NaN, Double.NaN});
-    fixture.filter = (_, _, message) -> !message.control().hasReport();
+    fixture.filter = (_, _, message) -> !message.hasReport();
     fixture.startAttempt();
     fixture.harness.getSimulator().runFor(Duration.ofMillis(300));
     fixture.harness.killWorker(worker);
@@ -210,7 +214,7 @@ class FixedPointFaultTest {
   void certifiesRanksUnderRandomFaults(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     boolean hasManyRounds = random.nextBoolean();
-    FixedPointFixture fixture = createFixture(seed, "2");
+    FixedPointFixture fixture = createFixture(seed, seed % 4 == 3 ? WORKER_COUNT : 3);
     fixture
         .spec
         .setSyncMode(seed % 5 == 0 ? SyncMode.SYNC_MODE_BARRIER : SyncMode.SYNC_MODE_PARTIAL)

@@ -15,10 +15,8 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
-import io.stagger.worker.fixedpoint.proto.Control;
-import io.stagger.worker.fixedpoint.proto.Directive;
-import io.stagger.worker.fixedpoint.proto.Plan;
-import io.stagger.worker.fixedpoint.proto.Versions;
+import io.stagger.worker.fixedpoint.proto.Epoch;
+import io.stagger.worker.fixedpoint.proto.Message;
 import io.stagger.worker.node.StageHarness;
 import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.Placement;
@@ -29,12 +27,16 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -47,20 +49,34 @@ final class FixedPointFixture {
     boolean test(int sender, int receiver, Message message);
   }
 
-  /** A decoded message. The parts of other kinds are default instances. */
-  record Message(Versions versions, Control control, boolean hasValues) {}
+  /** A unit's state on its way to the other holder. */
+  record Handover(int unit, int sender, int receiver) {}
 
   final StageHarness harness;
   final TestGraph graph;
   final StageAssignment.Builder assignment = StageAssignment.newBuilder();
   final JobSpec.Builder spec = assignment.getSpecBuilder().setAlgorithm("pagerank");
 
-  /** Every directive that a worker has received, by step. */
-  final TreeMap<Long, Directive> directives = new TreeMap<>();
+  /** Every epoch that a worker has received, by id. */
+  final TreeMap<Long, Epoch> epochs = new TreeMap<>();
+
+  final List<Handover> handovers = new ArrayList<>();
+
+  /** The workers that have called themselves slow in their last status. */
+  final Set<Integer> slowWorkers = new TreeSet<>();
+
+  /** Replaces each message that passes the filter by any number of messages. */
+  Function<Message, List<Message>> rewriter = List::of;
 
   MessageFilter filter = (_, _, _) -> true;
   long nanosPerWork;
+
+  /** The size of all target lists that workers have received. */
+  long listBytes;
+
   private final Map<Integer, Integer> slowdowns = new TreeMap<>();
+  private final Map<Integer, Integer> owners = new TreeMap<>();
+  private final int[] taskCounts;
   private final int workerCount;
   private final GraphMetadata metadata;
 
@@ -83,6 +99,9 @@ final class FixedPointFixture {
     this.graph = graph;
     this.workerCount = workerCount;
     harness = new StageHarness(seed, workerCount, threadCount, 1, memoryBytes);
+    // Small groups have relays, which the default size gives only to 32 workers or more.
+    harness.useGrid(Math.max(2, (int) Math.sqrt(workerCount)));
+    taskCounts = new int[2 * workerCount];
     metadata = graph.createMetadata(partitionCount);
     assignment
         .setKind(StageKind.STAGE_KIND_ITERATE)
@@ -143,33 +162,34 @@ final class FixedPointFixture {
     return harness.awaitFinalCommit();
   }
 
-  Directive getDirective(long step) {
-    return directives.getOrDefault(step, Directive.getDefaultInstance());
+  Epoch getEpoch(Message message) {
+    return epochs.getOrDefault(message.getEpochId(), Epoch.getDefaultInstance());
   }
 
-  Plan getPlan() {
-    return directives.isEmpty()
-        ? Plan.getDefaultInstance()
-        : directives.lastEntry().getValue().getPlan();
+  /** Counts the finished tasks of all attempts, as their mean number for one unit. */
+  int countRounds() {
+    return IntStream.of(taskCounts).sum() / metadata.getPartitionCount();
   }
 
-  /** Counts the partitions of {@code worker} in the newest plan. */
-  long countPartitions(int worker) {
-    int partitionCount = metadata.getPartitionCount();
-    return IntStream.range(0, partitionCount)
-        .map(index ->
-            getPlan().containsMoves(index)
-                ? getPlan().getMovesOrThrow(index).getOwner()
-                : index * workerCount / partitionCount)
-        .filter(owner -> owner == worker)
+  int countTasks(int worker) {
+    return taskCounts[worker];
+  }
+
+  /** Counts the units whose last status came from {@code worker}. */
+  long countUnits(int worker) {
+    return IntStream.range(0, metadata.getPartitionCount())
+        .filter(
+            unit -> owners.getOrDefault(unit, harness.getPlacement().getHomeSlot(unit)) == worker)
         .count();
   }
 
-  /** Lists the partition of every move for speed. */
+  /** Lists the unit of every move. */
   List<Integer> listHandovers() {
-    return directives.values().stream()
-        .flatMap(directive -> directive.getHandoversMap().keySet().stream())
-        .toList();
+    return handovers.stream().map(Handover::unit).toList();
+  }
+
+  List<Epoch> listRecoveries() {
+    return epochs.values().stream().filter(Epoch::getIsRecovery).toList();
   }
 
   /** Returns each partition's values, and asserts that the manifest has each exactly once. */
@@ -225,7 +245,7 @@ final class FixedPointFixture {
         .sum();
   }
 
-  /** Returns a context in which a sweep takes time in proportion to its edges and vertices. */
+  /** Returns a context in which a task on a unit takes time in proportion to its work. */
   private StageContext chargeForWork(StageContext context) {
     InvocationHandler handler =
         (_, method, arguments) -> {
@@ -237,7 +257,8 @@ final class FixedPointFixture {
                     result ->
                         delayResult(
                             context,
-                            arguments[0].equals("sweep") ? (int) result : 0,
+                            arguments[0].equals("sweep"),
+                            result,
                             () -> onResult.accept(result));
           }
           return method.invoke(context, arguments);
@@ -247,18 +268,28 @@ final class FixedPointFixture {
             getClass().getClassLoader(), new Class<?>[] {StageContext.class}, handler);
   }
 
-  private void delayResult(StageContext context, int partitionCount, Runnable action) {
+  private void delayResult(StageContext context, boolean isSweep, Object result, Runnable action) {
+    int worker = context.getWorkerIndex();
     long work =
-        (graph.sources().length + 6L * graph.vertexCount())
-            * partitionCount
-            / metadata.getPartitionCount();
-    long nanos = work * nanosPerWork * slowdowns.getOrDefault(context.getWorkerIndex(), 1);
-    context.getEventLoop().schedule(Duration.ofNanos(nanos), action);
+        switch (result) {
+          case UnitRunner.TaskResult task -> task.work();
+          case EagerTasks.SparseResult task -> task.work();
+          case null, default -> 0;
+        };
+    context
+        .getEventLoop()
+        .schedule(
+            Duration.ofNanos(work * nanosPerWork * slowdowns.getOrDefault(worker, 1)),
+            () -> {
+              taskCounts[worker] += isSweep ? 1 : 0;
+              action.run();
+            });
   }
 
   private final class ObservedStage implements Stage {
     private final FixedPointStage stage;
     private final int worker;
+    private long epochId;
 
     ObservedStage(StageContext context) {
       stage = new FixedPointStage(chargeForWork(context));
@@ -274,20 +305,41 @@ final class FixedPointFixture {
     public void onMessage(int sender, byte[] header, ByteBuffer payload)
         throws InvalidProtocolBufferException {
       Envelope envelope = Envelope.parseFrom(header);
-      Envelope.Channel channel = envelope.getChannel();
-      Control control =
-          channel == Envelope.Channel.CONTROL
-              ? Control.parseFrom(payload.duplicate())
-              : Control.getDefaultInstance();
-      Versions versions =
-          Versions.parseFrom(
-              channel == Envelope.Channel.EXCHANGE ? envelope.getBody() : ByteString.EMPTY);
-      if (control.hasDirective()) {
-        directives.put(control.getDirective().getStep(), control.getDirective());
-      }
-      if (filter.test(
-          sender, worker, new Message(versions, control, channel == Envelope.Channel.SNAPSHOT))) {
+      if (envelope.getChannel() != Envelope.Channel.EXCHANGE) {
         stage.onMessage(sender, header, payload);
+        return;
+      }
+      Message message = Message.parseFrom(envelope.getBody());
+      recordMessage(sender, message);
+
+      listBytes += message.getHasLists() ? payload.remaining() : 0;
+      if (filter.test(sender, worker, message)) {
+        for (Message rewritten : rewriter.apply(message)) {
+          stage.onMessage(
+              sender,
+              envelope.toBuilder().setBody(rewritten.toByteString()).build().toByteArray(),
+              payload.duplicate().order(payload.order()));
+        }
+      }
+    }
+
+    private void recordMessage(int sender, Message message) {
+      if (message.hasEpoch()) {
+        epochs.put(message.getEpochId(), message.getEpoch());
+      }
+      epochId = Math.max(epochId, message.getEpochId());
+      if (message.getEpochId() != epochId) {
+        return;
+      }
+
+      if (message.hasUnitState()) {
+        handovers.add(new Handover(message.getUnitState().getStatus().getUnit(), sender, worker));
+      }
+      message.getUnitStatusesList().forEach(status -> owners.put(status.getUnit(), sender));
+      if (message.getWorkerStatus().getIsSlow()) {
+        slowWorkers.add(sender);
+      } else if (message.getWorkerStatus().getRatesCount() > 0) {
+        slowWorkers.remove(sender);
       }
     }
 

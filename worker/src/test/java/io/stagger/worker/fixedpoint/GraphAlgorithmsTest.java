@@ -23,16 +23,16 @@ class GraphAlgorithmsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "SYNC_MODE_PARTIAL, 1, 7, 1, 2000, 40",
-    "SYNC_MODE_PARTIAL, 2, 11, 1, 2000, 40",
-    "SYNC_MODE_BARRIER, 1, 2, 4, 20000, 3",
-    "SYNC_MODE_BARRIER, 2, 11, 2, 2000, 40",
-    "SYNC_MODE_PARTIAL, 2, 11, 1, 3, 3",
-    "SYNC_MODE_PARTIAL, 1, 3, 1, 2, 1"
+    "SYNC_MODE_PARTIAL, 7, 7, 1, 2000, 40",
+    "SYNC_MODE_PARTIAL, 3, 11, 1, 2000, 40",
+    "SYNC_MODE_BARRIER, 2, 2, 4, 20000, 3",
+    "SYNC_MODE_BARRIER, 3, 11, 2, 2000, 40",
+    "SYNC_MODE_PARTIAL, 3, 11, 1, 3, 3",
+    "SYNC_MODE_PARTIAL, 3, 3, 1, 2, 1"
   })
   void certifiesRanksWithoutReassignment(
       SyncMode mode,
-      String groupRounds,
+      int groupSize,
       int workerCount,
       int threadCount,
       int vertexCount,
@@ -40,13 +40,14 @@ class GraphAlgorithmsTest {
     TestGraph graph = TestGraph.generateWeb(2, vertexCount);
     FixedPointFixture fixture =
         new FixedPointFixture(2, workerCount, threadCount, graph, partitionCount);
-    fixture.spec.setSyncMode(mode).putTuning("group-rounds", groupRounds);
+    fixture.harness.useGrid(groupSize);
+    fixture.spec.setSyncMode(mode);
     fixture.spec.putParameters("tolerance", "1e-10");
     fixture.startAttempt();
 
     assertThat(fixture.awaitCertifiedRanks().getSummary().getGlobalRounds()).isBetween(1L, 10L);
-    assertThat(fixture.getPlan().getMovesMap()).isEmpty();
-    assertThat(fixture.getPlan().getLaggingWorkersList()).isEmpty();
+    assertThat(fixture.handovers).isEmpty();
+    assertThat(fixture.listRecoveries()).isEmpty();
   }
 
   @Test
@@ -89,7 +90,7 @@ class GraphAlgorithmsTest {
         new TestGraph(GRAPH.vertexCount(), GRAPH.sources(), GRAPH.targets(), weights, false);
     var fixture = new FixedPointFixture(1, 4, 2, graph, 12, memoryBytes);
     fixture.startAttempt();
-    fixture.harness.runUntil(() -> !fixture.directives.isEmpty());
+    fixture.harness.runUntil(() -> fixture.countRounds() > 0);
     fixture.harness.killWorker(2);
     return fixture;
   }
@@ -103,26 +104,6 @@ class GraphAlgorithmsTest {
     fixture.addVertexValues("warm-start", new double[] {0.9, 0.1});
     fixture.startAttempt();
     assertThat(fixture.awaitCertifiedRanks().getSummary().getRounds()).isLessThan(120);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsMixingHistoryOnlyIfSnapshotsFitBesideIt(boolean hasFreeMemory) {
-    long workerBytes = 1 << 30;
-    FixedPointFixture fixture = new FixedPointFixture(1, 2, 1, GRAPH, 12, workerBytes);
-    fixture
-        .assignment
-        .getSourceBuilder()
-        .getEstimateBuilder()
-        .setMemoryBytes(hasFreeMemory ? workerBytes : 2 * workerBytes);
-    fixture.spec.putParameters("tolerance", "1e-10");
-    fixture.startAttempt();
-
-    fixture.awaitCertifiedRanks();
-    assertThat(
-            fixture.directives.values().stream()
-                .anyMatch(directive -> directive.getWeightsCount() > 0))
-        .isEqualTo(hasFreeMemory);
   }
 
   @Test
@@ -147,10 +128,11 @@ class GraphAlgorithmsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2"})
-  void fixedRoundCountMatchesPowerIteration(String groupRounds) {
+  @ValueSource(ints = {2, 4})
+  void fixedRoundCountMatchesPowerIteration(int groupSize) {
     FixedPointFixture fixture = createFixture(GRAPH, "pagerank");
-    fixture.spec.putParameters("rounds", "5").putTuning("group-rounds", groupRounds);
+    fixture.harness.useGrid(groupSize);
+    fixture.spec.putParameters("rounds", "5");
     Manifest result = fixture.runToCompletion();
 
     double[] expected = GRAPH.computeRanks(GRAPH.createUniformVector(), 5);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.SyncMode;
-import io.stagger.worker.fixedpoint.proto.Directive;
+import io.stagger.worker.dataset.IterationMemory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,9 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Partitions move for speed between two steps, with their values. */
+/** Units move for speed between two of their tasks, with their values. */
 class HandoverTest {
   private static final int WORKER_COUNT = 9;
   private static final int PARTITION_COUNT = 8 * WORKER_COUNT;
@@ -32,10 +31,10 @@ class HandoverTest {
     return TestGraph.generateWeb(seed, PARTITION_COUNT * PARTITION_VERTEX_COUNT);
   }
 
-  private static FixedPointFixture createFixture(long seed, TestGraph graph, String groupRounds) {
+  private static FixedPointFixture createFixture(long seed, TestGraph graph, int groupSize) {
     FixedPointFixture fixture =
         new FixedPointFixture(seed, WORKER_COUNT, 1, graph, PARTITION_COUNT);
-    fixture.spec.putTuning("group-rounds", groupRounds);
+    fixture.harness.useGrid(groupSize);
     fixture.nanosPerWork = 40_000;
     return fixture;
   }
@@ -45,7 +44,7 @@ class HandoverTest {
     AtomicInteger newOwner = new AtomicInteger(-1);
     fixture.filter =
         (_, receiver, message) -> {
-          if (message.hasValues() && !fixture.listHandovers().isEmpty()) {
+          if (message.hasUnitState()) {
             newOwner.compareAndSet(-1, receiver);
           }
           return true;
@@ -57,10 +56,10 @@ class HandoverTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2"})
-  void slowWorkerAddsFewExchangesAndLessTimeThanWithBarrier(String groupRounds) {
-    FixedPointFixture fixture = createFixture(1, generateGraph(1), groupRounds);
-    FixedPointFixture barrier = createFixture(1, generateGraph(1), groupRounds);
+  @ValueSource(ints = {3, WORKER_COUNT})
+  void slowWorkerAddsFewExchangesAndLessTimeThanWithBarrier(int groupSize) {
+    FixedPointFixture fixture = createFixture(1, generateGraph(1), groupSize);
+    FixedPointFixture barrier = createFixture(1, generateGraph(1), groupSize);
     // With this tolerance, the barrier has nine steps left when the worker slows down.
     fixture.spec.putParameters("tolerance", "1e-10");
     barrier.spec.putParameters("tolerance", "1e-10");
@@ -74,10 +73,10 @@ class HandoverTest {
 
   /** The limit is two thirds of 3,430 ms, which a barrier takes without a solve in every step. */
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2"})
-  void jobWithSlowWorkerMeetsTimeLimitAtDefaultTolerance(String groupRounds) {
-    FixedPointFixture fixture = createFixture(1, generateGraph(1), groupRounds);
-    FixedPointFixture barrier = createFixture(1, generateGraph(1), groupRounds);
+  @ValueSource(ints = {3, WORKER_COUNT})
+  void jobWithSlowWorkerMeetsTimeLimitAtDefaultTolerance(int groupSize) {
+    FixedPointFixture fixture = createFixture(1, generateGraph(1), groupSize);
+    FixedPointFixture barrier = createFixture(1, generateGraph(1), groupSize);
 
     long exchangeCount = runWithSlowWorker(fixture, SyncMode.SYNC_MODE_PARTIAL);
 
@@ -87,20 +86,18 @@ class HandoverTest {
   }
 
   @Test
-  @ExpectedToFail("every exchange waits for the slowest worker")
-  void jobWithOneRoundPerExchangeTakesTwoThirdsOfBarrierTimeAtDefaultTolerance() {
-    assertTakesTwoThirdsOfBarrierTime("1");
+  void jobInOneGroupTakesTwoThirdsOfBarrierTimeAtDefaultTolerance() {
+    assertTakesTwoThirdsOfBarrierTime(WORKER_COUNT);
   }
 
   @Test
-  @ExpectedToFail("every exchange waits for the slowest worker")
-  void jobWithTwoRoundsPerExchangeTakesTwoThirdsOfBarrierTimeAtDefaultTolerance() {
-    assertTakesTwoThirdsOfBarrierTime("2");
+  void jobInThreeGroupsTakesTwoThirdsOfBarrierTimeAtDefaultTolerance() {
+    assertTakesTwoThirdsOfBarrierTime(3);
   }
 
-  private static void assertTakesTwoThirdsOfBarrierTime(String groupRounds) {
-    FixedPointFixture fixture = createFixture(1, generateGraph(1), groupRounds);
-    FixedPointFixture barrier = createFixture(1, generateGraph(1), groupRounds);
+  private static void assertTakesTwoThirdsOfBarrierTime(int groupSize) {
+    FixedPointFixture fixture = createFixture(1, generateGraph(1), groupSize);
+    FixedPointFixture barrier = createFixture(1, generateGraph(1), groupSize);
 
     runWithSlowWorker(fixture, SyncMode.SYNC_MODE_PARTIAL);
     runWithSlowWorker(barrier, SyncMode.SYNC_MODE_BARRIER);
@@ -110,17 +107,16 @@ class HandoverTest {
 
   /** A healthy step takes less than 50 ms, and the delay is too short for a restart. */
   @Test
-  @ExpectedToFail("every exchange waits for the slowest worker")
   void otherWorkersContinueWhileWorkerIsDelayed() {
-    FixedPointFixture fixture = createFixture(1, generateGraph(1), "1");
+    FixedPointFixture fixture = createFixture(1, generateGraph(1), WORKER_COUNT);
     fixture.spec.putParameters("tolerance", "1e-10");
     fixture.nanosPerWork = 10_000;
     fixture.startAttempt();
-    fixture.harness.runUntil(() -> fixture.directives.size() == 4);
+    fixture.harness.runUntil(() -> fixture.countRounds() == 3);
     fixture.harness.getProcess(SLOW_WORKER).pause();
     fixture.harness.getSimulator().runFor(Duration.ofMillis(250));
 
-    assertThat(fixture.directives.size()).isGreaterThan(5);
+    assertThat(fixture.countRounds()).isGreaterThan(4);
   }
 
   @Test
@@ -132,10 +128,10 @@ class HandoverTest {
 
   /** Slows a worker in the second step, and returns the duration of the certified job. */
   private static Duration runWithEarlySlowWorker(SyncMode mode) {
-    FixedPointFixture fixture = createFixture(1, generateGraph(1), "2");
+    FixedPointFixture fixture = createFixture(1, generateGraph(1), 3);
     fixture.spec.setSyncMode(mode).putTuning("checkpoint-interval-millis", "1000000");
     fixture.startAttempt();
-    fixture.harness.runUntil(() -> fixture.directives.size() >= 2);
+    fixture.harness.runUntil(() -> fixture.countRounds() >= 1);
     fixture.setSlowdown(SLOW_WORKER, 4);
     fixture.awaitCertifiedRanks();
     return getDuration(fixture);
@@ -157,10 +153,9 @@ class HandoverTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, true", "1, false", "2, true", "2, false"})
-  void certifiesRanksWhenWorkerDiesWhilePartitionMoves(
-      String groupRounds, boolean killsPreviousOwner) {
-    FixedPointFixture fixture = createFixture(2, generateGraph(2), groupRounds);
+  @CsvSource({"3, true", "3, false", "9, true", "9, false"})
+  void certifiesRanksWhenWorkerDiesWhilePartitionMoves(int groupSize, boolean killsPreviousOwner) {
+    FixedPointFixture fixture = createFixture(2, generateGraph(2), groupSize);
     int newOwner = runUntilPartitionMoves(fixture);
     fixture.harness.killWorker(killsPreviousOwner ? SLOW_WORKER : newOwner);
 
@@ -179,14 +174,14 @@ class HandoverTest {
     String algorithm = List.of("sssp", "bfs", "wcc").get((int) (seed % 3));
     TestGraph unweighted = generateGraph(seed).toUndirected(1);
     TestGraph graph = algorithm.equals("sssp") ? unweighted.addWeights(seed) : unweighted;
-    FixedPointFixture fixture = createFixture(seed, graph, seed % 2 == 0 ? "2" : "1");
+    FixedPointFixture fixture = createFixture(seed, graph, seed % 2 == 0 ? 3 : WORKER_COUNT);
     fixture.spec.setAlgorithm(algorithm);
     if (!algorithm.equals("wcc")) {
       fixture.spec.putParameters("source", Long.toString(TestGraph.getId(300)));
     }
     fixture.setSlowdown(random.nextInt(WORKER_COUNT), random.nextInt(8, 20));
     fixture.startAttempt();
-    fixture.harness.runUntil(() -> fixture.getPlan().getLaggingWorkersCount() > 0);
+    fixture.harness.runUntil(() -> !fixture.slowWorkers.isEmpty());
     fixture
         .harness
         .getSimulator()
@@ -210,22 +205,18 @@ class HandoverTest {
     fixture.setSlowdown(SLOW_WORKER, 4);
     fixture.startAttempt();
     fixture.awaitCertifiedRanks();
-    assertThat(fixture.getPlan().getLaggingWorkersList()).containsExactly(SLOW_WORKER);
+    assertThat(fixture.slowWorkers).containsExactly(SLOW_WORKER);
     assertThat(fixture.listHandovers()).isEmpty();
   }
 
   @Test
-  void recoveryBeyondMemoryBudgetKeepsNoHistory() {
+  void recoversBeyondMemoryBudget() {
     FixedPointFixture fixture = createFixtureWithFullMemory();
     fixture.startAttempt();
-    fixture.harness.runUntil(() ->
-        fixture.directives.values().stream()
-            .anyMatch(directive -> directive.getWeightsCount() > 0));
+    fixture.harness.runUntil(() -> fixture.countRounds() == 2);
     fixture.harness.killWorker(SLOW_WORKER);
     fixture.awaitCertifiedRanks();
-    assertThat(fixture.directives.values().stream().dropWhile(Directive::hasBaseStep))
-        .isNotEmpty()
-        .allMatch(directive -> directive.getWeightsCount() == 0);
+    assertThat(fixture.countUnits(SLOW_WORKER)).isZero();
   }
 
   /** All partitions of this graph are alike, and a worker has memory for half of a further one. */
@@ -238,7 +229,7 @@ class HandoverTest {
             .toArray();
     TestGraph graph = new TestGraph(vertexCount, sources, targets, null, false);
     long memoryBytes =
-        MemoryBudget.estimateBytes(graph.createMetadata(PARTITION_COUNT), vertexCount, WORKER_COUNT)
+        IterationMemory.estimateBytes(vertexCount, vertexCount, 0, false)
             * 17
             / (2 * PARTITION_COUNT);
     FixedPointFixture fixture =
@@ -249,21 +240,21 @@ class HandoverTest {
 
   @Test
   void keepsBrieflyPausedWorkerWhoseValuesHaveNoCopy() {
-    FixedPointFixture fixture = createFixture(5, generateGraph(5), "1");
+    FixedPointFixture fixture = createFixture(5, generateGraph(5), WORKER_COUNT);
     fixture.startAttempt();
-    fixture.harness.runUntil(() -> fixture.directives.size() == 8);
+    fixture.harness.runUntil(() -> fixture.countRounds() == 7);
     fixture.harness.getProcess(SLOW_WORKER).pause();
     fixture.harness.getSimulator().runFor(Duration.ofMillis(700));
     fixture.harness.getProcess(SLOW_WORKER).resume();
     assertThat(fixture.harness.listCommits()).isEmpty();
     fixture.awaitCertifiedRanks();
 
-    assertThat(fixture.directives.values()).allMatch(Directive::hasBaseStep);
+    assertThat(fixture.listRecoveries()).isEmpty();
   }
 
   @Test
   void followsChangeOfSlowWorkerWithoutOscillation() {
-    FixedPointFixture fixture = createFixture(4, generateGraph(4), "1");
+    FixedPointFixture fixture = createFixture(4, generateGraph(4), WORKER_COUNT);
     fixture.spec.putParameters("tolerance", "1e-10");
     fixture.setSlowdown(SLOW_WORKER, 4);
     fixture.startAttempt();
@@ -274,7 +265,7 @@ class HandoverTest {
 
     List<Integer> handovers = fixture.listHandovers();
     assertThat(handovers).allMatch(partition -> Collections.frequency(handovers, partition) <= 2);
-    assertThat(fixture.getPlan().getLaggingWorkersList()).containsExactly(0);
-    assertThat(fixture.countPartitions(0)).isLessThan(8);
+    assertThat(fixture.slowWorkers).containsExactly(0);
+    assertThat(fixture.countUnits(0)).isLessThan(8);
   }
 }

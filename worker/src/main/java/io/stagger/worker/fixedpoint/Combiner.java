@@ -1,0 +1,67 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.worker.fixedpoint.unit.Relay;
+import io.stagger.worker.fixedpoint.unit.Section;
+import io.stagger.worker.fixedpoint.unit.TargetList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines the sections of this group for one unit of another group. The first task builds the
+ * relay from the lists that had arrived, and sections of other sources pass through. Thread-safe.
+ */
+final class Combiner {
+  private final Supplier<Relay> factory;
+  private @Nullable Relay relay;
+  private @Nullable TargetList list;
+  private long generation;
+  private volatile double pendingChange;
+
+  Combiner(Supplier<Relay> factory) {
+    this.factory = factory;
+  }
+
+  /** Returns the change that the last task has left behind. */
+  double getPendingChange() {
+    return pendingChange;
+  }
+
+  /** Runs in a task. Changes of earlier generations are dropped. */
+  synchronized List<Parcel> combineParcels(
+      List<Parcel> parcels, long taskGeneration, double residual, boolean isUrgent) {
+    if (relay == null || list == null) {
+      relay = factory.get();
+      list = relay.listTargets();
+      generation = taskGeneration;
+    }
+    if (taskGeneration < generation) {
+      return new ArrayList<>();
+    }
+    if (taskGeneration > generation) {
+      generation = taskGeneration;
+      relay.clear();
+    }
+    List<Parcel> results = new ArrayList<>();
+    List<Section> totals = new ArrayList<>();
+    for (Parcel parcel : parcels) {
+      if (!relay.hasSource(parcel.section().getSource())) {
+        results.add(parcel);
+      } else if (parcel.section().isTotals()) {
+        totals.add(parcel.section());
+      } else {
+        relay.addSection(parcel.section());
+      }
+    }
+    List<Section> sections =
+        !totals.isEmpty()
+            ? relay.combineTotals(totals)
+            : isUrgent ? relay.drainUrgentSections() : relay.drainSections(residual);
+    for (Section section : sections) {
+      results.add(new Parcel(section, section.getSource() < 0 ? null : list));
+    }
+    pendingChange = relay.getPendingChange();
+    return results;
+  }
+}

@@ -1,0 +1,380 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.api.JobParameters;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.runtime.EventLoop;
+import io.stagger.worker.fixedpoint.proto.Directive;
+import io.stagger.worker.fixedpoint.proto.Epoch;
+import io.stagger.worker.fixedpoint.proto.Message;
+import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.fixedpoint.proto.WorkerStatus;
+import io.stagger.worker.fixedpoint.unit.ExchangeMode;
+import io.stagger.worker.fixedpoint.unit.UnitJob;
+import io.stagger.worker.fixedpoint.unit.UnitTotals;
+import io.stagger.worker.runtime.Channel;
+import io.stagger.worker.runtime.Checkpointer;
+import io.stagger.worker.runtime.FailureDetector;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.Topology;
+import io.stagger.worker.stage.Placement;
+import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.TuningSwitches;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One worker of a fixed-point job. It creates the state machines, and passes events to them. */
+final class Driver
+    implements UnitRunner.Listener,
+        EagerTasks.Listener,
+        ReportTree.Listener,
+        FailureDetector.Listener {
+  private static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 15_000;
+
+  private final StageContext context;
+  private final UnitJob job;
+
+  private final Grid grid;
+  private final StatusBoard board;
+  private final Links links;
+  private final Inboxes inboxes;
+  private final UnitTable table;
+  private final SpeedMeter meter;
+  private final UnitLoader loader;
+  private final Exchange exchange;
+  private final ReportTree tree;
+  private final SnapshotWriter writer;
+  private final UnitRunner runner;
+  private final Balancer balancer;
+  private final EpochPlanner planner;
+  private final Recovery recovery;
+  private final CheckpointTimer timer;
+  private final EpochRoot root;
+  private final Scheduler scheduler;
+
+  private boolean isScheduling;
+  private boolean needsScheduling;
+
+  private boolean hasHandedOver;
+
+  Driver(
+      StageContext context,
+      Topology topology,
+      Channel<Message> channel,
+      FailureDetector detector,
+      TaskExecutor executor,
+      Checkpointer checkpointer,
+      UnitJob job) {
+    this.context = context;
+
+    this.job = job;
+    StageAssignment assignment = context.getAssignment();
+    EventLoop loop = context.getEventLoop();
+    JobParameters switches = TuningSwitches.parse(assignment.getSpec());
+
+    int checkpointMillis =
+        TuningSwitches.parseCount(
+            switches,
+            "checkpoint-interval-millis",
+            DEFAULT_CHECKPOINT_INTERVAL_MILLIS,
+            0,
+            Integer.MAX_VALUE);
+    boolean reassigns =
+        TuningSwitches.allowsReassignment(assignment.getSpec()) && !hasFixedRoundCount();
+    Runnable onEvent = this::onEvent;
+
+    grid = new Grid(topology);
+    board = new StatusBoard(grid, job);
+    links = new Links(grid, loop, channel, board, job.getMode() == ExchangeMode.MINIMA);
+    inboxes =
+        new Inboxes(grid.getUnitCount(), topology.getWorker(grid.getLocalSlot()).getMemoryBytes());
+    table = new UnitTable(grid, links, board, context, assignment.getSource());
+    meter = new SpeedMeter(grid, board, executor.getThreadCount());
+    loader = new UnitLoader(context, grid, job, executor, links, board, table, meter, onEvent);
+    int groupRounds = TuningSwitches.parseCount(switches, "group-rounds", 1, 1, 64);
+    exchange =
+        new Exchange(grid, job, loop, executor, links, board, inboxes, table, groupRounds, onEvent);
+    tree = new ReportTree(grid, job, executor, links, this);
+    writer = new SnapshotWriter(job, checkpointer, tree, onEvent);
+    runner =
+        new UnitRunner(
+            context, grid, job, executor, links, board, inboxes, table, exchange, tree, writer,
+            meter, this);
+    balancer =
+        new Balancer(
+            context, grid, executor, links, board, inboxes, table, loader, meter, reassigns,
+            onEvent);
+    planner = new EpochPlanner(grid, job, links, board, exchange);
+    recovery = new Recovery(grid, detector, links, board, planner, reassigns, this::startEpoch);
+    timer =
+        new CheckpointTimer(
+            loop, Duration.ofMillis(checkpointMillis), assignment.getEarlierAttemptCount());
+    root =
+        new EpochRoot(context, grid, job, executor, tree, board, planner, timer, this::startEpoch);
+    EagerTasks tasks =
+        new EagerTasks(grid, job, loop, executor, links, board, inboxes, table, runner, this);
+    scheduler =
+        new Scheduler(
+            loop,
+            switches,
+            executor,
+            links,
+            table,
+            meter,
+            loader,
+            exchange,
+            runner,
+            tasks,
+            balancer,
+            () -> runAndSchedule(() -> {}));
+    board.setStatusSource(this::createStatus);
+  }
+
+  private boolean hasFixedRoundCount() {
+    return job.getJob().getFixedRoundCount() > 0;
+  }
+
+  void start(Placement placement, boolean hasStartValues) {
+    loader.fetchMissingBlocks();
+    startEpoch(planner.planFirstEpoch(context.getAssignment(), placement, hasStartValues));
+  }
+
+  private WorkerStatus createStatus() {
+    WorkerStatus.Builder status =
+        WorkerStatus.newBuilder()
+            .setResidual(runner.estimateResidual())
+            .setBalance(links.getBalance())
+            .setIsCongested(inboxes.isCongested());
+    balancer.addLoad(status);
+    meter.addRates(status);
+    return status.build();
+  }
+
+  private void startEpoch(Epoch epoch) {
+    planner.setProgress(epoch.getProgress());
+    links.startEpoch(epoch);
+    board.startEpoch(epoch);
+    board.setResidual(epoch.getResidual());
+    exchange.startEpoch();
+    balancer.startEpoch();
+    tree.startEpoch(epoch);
+    writer.startEpoch(epoch);
+    root.startEpoch(epoch);
+    recovery.startEpoch(epoch);
+    table.startEpoch(epoch);
+    runner.startEpoch(epoch);
+
+    if (epoch.getId() > 0 && grid.isInLocalGroup(epoch.getRoot())) {
+      links.announceEpoch();
+    }
+    reportProgress();
+    onEvent();
+  }
+
+  private void reportProgress() {
+    context.reportProgress(
+        Convergence.describeProgress(
+            job.getJob(), planner.getProgress(), planner.countRounds(), planner.countExchanges()));
+    context.reportSlowdown(meter.getSlowdown());
+  }
+
+  void onMessage(int sender, Message message, ByteBuffer payload) {
+    // The message must be handled before any task or transition of the epoch that it starts.
+    handleEvent(() -> {
+      if (message.hasEpoch() && message.getEpochId() > links.getEpoch().getId()) {
+        startEpoch(message.getEpoch());
+      }
+      boolean isCurrent = message.getEpochId() == links.getEpoch().getId();
+      if (isCurrent) {
+        board.applyStatus(sender, message);
+      }
+      switch (message.getBodyCase()) {
+        case HAS_LISTS -> inboxes.addLists(payload);
+        case REPORT -> tree.onReport(message.getReport());
+        case UNIT_STATE -> balancer.onState(message.getUnitState(), payload, isCurrent);
+        case BACKUP ->
+            Backups.storeBackup(
+                table.getUnit(message.getBackup().getUnit()), message.getBackup(), payload);
+        case CLAIMS, FRAME, DIRECTIVE, MOVE -> {
+          if (isCurrent) {
+            onCurrentMessage(sender, message, payload);
+          }
+        }
+        case BODY_NOT_SET -> {}
+      }
+    });
+  }
+
+  private void onCurrentMessage(int sender, Message message, ByteBuffer payload) {
+    if (message.hasClaims()) {
+      table.applyClaims(sender, message.getClaims());
+    } else if (message.hasFrame()) {
+      links.addToBalance(-1, inboxes.addFrame(message.getFrame(), payload));
+    } else if (message.hasDirective()) {
+      tree.onDirective(message.getDirective());
+    } else {
+      balancer.onMove(message.getMove());
+    }
+  }
+
+  void applyPlacement(Placement previous, Placement current) {
+    int[] lostSlots = current.listLostSlots(previous);
+    if (lostSlots.length > 0 && hasFixedRoundCount()) {
+      context.restartStage("a fixed round count needs every unit in the same round");
+      return;
+    }
+    handleEvent(() -> {
+      for (int slot : lostSlots) {
+        recovery.recordLoss(slot, current.getEpoch());
+        resetSlot(slot);
+      }
+      if (IntStream.of(lostSlots).anyMatch(slot -> !previous.isLeaving(slot))) {
+        timer.onWorkersLost();
+      }
+      IntStream.of(current.listBoundSlots(previous)).forEach(this::resetSlot);
+      board.markChanged();
+      recovery.recoverIfResponsible();
+    });
+  }
+
+  private void resetSlot(int slot) {
+    board.resetSlot(slot);
+    links.resetSlot(slot);
+    exchange.resetSlot(slot);
+  }
+
+  @Override
+  public void onGlobalReport(Report report, @Nullable UnitTotals totals) {
+    root.onGlobalReport(report, totals);
+  }
+
+  @Override
+  public void onDirective(Directive directive) {
+    if (directive.hasPublished()) {
+      runner.setPublishedTotals(TotalsCodec.decodeTotals(directive.getPublished()));
+      return;
+    }
+    if (directive.hasConstantTotals()) {
+      board.setConstantTotals(TotalsCodec.decodeTotals(directive.getConstantTotals()));
+      return;
+    }
+    if (!root.isRoot()) {
+      planner.setProgress(directive.getProgress());
+    }
+    runner.resumeTasks();
+  }
+
+  @Override
+  public void onDenseTask() {
+    scheduler.recordDenseTask();
+  }
+
+  @Override
+  public void onSparseTask() {
+    scheduler.recordSparseTask();
+  }
+
+  @Override
+  public StatusBoard.Snapshot takeSnapshot() {
+    return board.takeSnapshot(Convergence.computeResidualFactor(planner.getProgress()));
+  }
+
+  @Override
+  public void onReduction(StatusBoard.Reduction reduction) {
+    if (board.applyReduction(reduction)) {
+      root.onEstimate(reduction);
+    }
+  }
+
+  @Override
+  public void onInvalidState(boolean needsExactEpochs) {
+    Epoch.Builder epoch = recovery.planRecovery(planner.chooseExcludedSlots());
+    if (needsExactEpochs) {
+      epoch.setSchedule(Epoch.Schedule.EXACT);
+    }
+    startEpoch(epoch.build());
+  }
+
+  @Override
+  public void onTick() {
+    handleEvent(() -> {
+      balancer.onTick();
+      if (meter.isSlow() && balancer.isEmpty()) {
+        meter.resetSlowdown();
+        board.markChanged();
+      }
+      if (root.isRoot()) {
+        // The root looks at the estimate again, even if no status has changed.
+        board.markChanged();
+      }
+      recovery.onTick(scheduler.estimateStepNanos());
+      reportProgress();
+    });
+  }
+
+  @Override
+  public void onSuspicionChanged(int worker) {}
+
+  @Override
+  public void onEvent() {
+    handleEvent(() -> {});
+  }
+
+  /** Runs {@code action}, and then starts whatever has become possible. Calls may nest. */
+  private void handleEvent(Runnable action) {
+    scheduler.recordEvent();
+    runAndSchedule(action);
+  }
+
+  private void runAndSchedule(Runnable action) {
+    needsScheduling = true;
+    if (isScheduling) {
+      action.run();
+      return;
+    }
+    isScheduling = true;
+    try {
+      action.run();
+      while (needsScheduling) {
+        needsScheduling = false;
+        scheduleWork();
+      }
+    } finally {
+      isScheduling = false;
+    }
+  }
+
+  private void scheduleWork() {
+    root.startCheckpointIfDue();
+    if (!hasFixedRoundCount()) {
+      if (!runner.isAwaitingCertificate() || !table.hasReached(HeldUnit.Phase.READY)) {
+        balancer.planMoves();
+      }
+      balancer.sendUnstartedUnits();
+    }
+    runner.advanceUnits();
+    scheduler.startTasks();
+    if (!exchange.hasUnsentBatches()) {
+      while (writer.startWrite()) {
+        // The blocks follow the counted exchange, for which all other workers wait.
+      }
+    }
+    reportHandoverIfDone();
+  }
+
+  /** The death of a worker without units and blocks to write costs one global round. */
+  private void reportHandoverIfDone() {
+    if (!hasHandedOver
+        && grid.getPlacement().isLeaving(grid.getLocalSlot())
+        && !hasFixedRoundCount()
+        && balancer.isEmpty()
+        && runner.hasSentReports()
+        && writer.isIdle()
+        && !runner.isAwaitingCertificate()
+        && !root.isCommitting()) {
+      hasHandedOver = true;
+      context.reportHandedOver();
+    }
+  }
+}

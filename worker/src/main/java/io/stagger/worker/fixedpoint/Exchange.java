@@ -1,0 +1,538 @@
+package io.stagger.worker.fixedpoint;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.stagger.transport.runtime.EventLoop;
+import io.stagger.worker.fixedpoint.proto.Coverage;
+import io.stagger.worker.fixedpoint.proto.Epoch;
+import io.stagger.worker.fixedpoint.proto.Frame;
+import io.stagger.worker.fixedpoint.proto.Message;
+import io.stagger.worker.fixedpoint.proto.Report;
+import io.stagger.worker.fixedpoint.unit.ExchangeMode;
+import io.stagger.worker.fixedpoint.unit.Outbox;
+import io.stagger.worker.fixedpoint.unit.UnitJob;
+import io.stagger.worker.runtime.TaskExecutor;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends this worker's sections, and those that it relays or forwards. A section goes to the slot of
+ * this group in its owner's column, and from there to the owner. A target list precedes its first
+ * section on each link, so a move or a new worker needs no set-up.
+ */
+final class Exchange {
+  private static final int MAX_FRAMES_IN_FLIGHT = 4;
+
+  /** Less than this share of a lane's mean residual is not worth a frame. */
+  private static final double MIN_RESIDUAL_SHARE = 1.0 / 64;
+
+  private static final int MAX_WITHHELD_PERIODS = 8;
+
+  /** The fixed cost of a message, as the bytes that take as long to send. */
+  private static final int MESSAGE_COST_BYTES = 4096;
+
+  /** The part of a link for every n-th unit. One task at a time encodes a lane's frame. */
+  private static final class Lane {
+    final int peer;
+    final LongSet sentLists = new LongOpenHashSet();
+    final Queue<Batch> batches = new ArrayDeque<>();
+
+    /** Under the current routes: the destinations of this worker's own changes. */
+    int[] units = new int[0];
+
+    /** The inboxes that are ready for this lane, and their change with that of {@link #units}. */
+    final IntList forwardedUnits = new IntArrayList();
+
+    double pendingChange;
+
+    /** What the last flush has left as negligible beside {@link #flushResidual}. */
+    double withheldChange;
+
+    double flushResidual;
+    boolean isEncoding;
+    int framesInFlight;
+    int flushCount;
+    long flushNanos;
+    long frameBytes;
+
+    Lane(int peer, long nowNanos) {
+      this.peer = peer;
+      flushNanos = nowNanos;
+    }
+  }
+
+  /** This worker's part of the counted exchange for one lane. */
+  private record Batch(List<Outlet> outlets, int[] units, int unitCount, long token) {}
+
+  private record Plan(Lane lane, Flush flush, Frame frame, double change) {}
+
+  private final Grid grid;
+  private final UnitJob job;
+  private final EventLoop loop;
+  private final TaskExecutor executor;
+  private final Links links;
+  private final StatusBoard board;
+  private final Inboxes inboxes;
+  private final UnitTable table;
+  private final Runnable onEvent;
+  private final int lanesPerLink;
+
+  /** A lane sends the changes for other groups in one of this many frames. */
+  private final int groupRounds;
+
+  private final Int2ObjectSortedMap<Lane> lanes = new Int2ObjectAVLTreeMap<>();
+  private @Nullable Routes laneRoutes;
+  private int activeLaneCount = 1;
+  private int encodingCount;
+  private double encodingChange;
+  private int batchCount;
+  private long changeFrameCount;
+  private long exchangeBytes;
+  private long certificateBytes;
+
+  Exchange(
+      Grid grid,
+      UnitJob job,
+      EventLoop loop,
+      TaskExecutor executor,
+      Links links,
+      StatusBoard board,
+      Inboxes inboxes,
+      UnitTable table,
+      int groupRounds,
+      Runnable onEvent) {
+    this.groupRounds = groupRounds;
+    this.grid = grid;
+    this.job = job;
+    this.loop = loop;
+    this.executor = executor;
+    this.links = links;
+    this.board = board;
+    this.inboxes = inboxes;
+    this.table = table;
+    this.onEvent = onEvent;
+    lanesPerLink =
+        Math.ceilDiv(executor.getThreadCount(), grid.listSlots(grid.getLocalGroup()).length - 1);
+  }
+
+  void startEpoch() {
+    lanes.values().forEach(lane -> lane.batches.clear());
+    batchCount = 0;
+    changeFrameCount = 0;
+    inboxes.clearSections();
+  }
+
+  /** A new worker of {@code slot} has none of the lists. */
+  void resetSlot(int slot) {
+    for (int index = 0; index < lanesPerLink; index++) {
+      Lane lane = lanes.remove(slot * lanesPerLink + index);
+      batchCount -= lane == null ? 0 : lane.batches.size();
+    }
+    laneRoutes = null;
+  }
+
+  private Lane getLane(int peer, int unit) {
+    return lanes.computeIfAbsent(
+        peer * lanesPerLink + unit % lanesPerLink, _ -> new Lane(peer, loop.nanoTime()));
+  }
+
+  private Map<Lane, IntList> groupUnitsByLane(IntUnaryOperator peerOfUnit) {
+    Map<Lane, IntList> unitsByLane = new LinkedHashMap<>();
+    for (int unit = 0; unit < grid.getUnitCount(); unit++) {
+      int peer = peerOfUnit.applyAsInt(unit);
+      if (peer >= 0) {
+        unitsByLane.computeIfAbsent(getLane(peer, unit), _ -> new IntArrayList()).add(unit);
+      }
+    }
+    return unitsByLane;
+  }
+
+  /**
+   * Queues the contributions of {@code unitCount} published units for every unit. The whole group
+   * takes the relays from the epoch, so a relay knows when it has all of the group's units.
+   */
+  void queueCountedBatch(List<Outlet> outlets, int unitCount, long token) {
+    Epoch epoch = links.getEpoch();
+    Routes epochRoutes =
+        new Routes(
+            grid,
+            Grid.toBitSet(epoch.getAvoidedSlotsList()),
+            Grid.toBitSet(epoch.getMovedUnitsList()));
+    Routes routes = board.getRoutes();
+    groupUnitsByLane(unit ->
+            (grid.getUnitGroup(unit) == grid.getLocalGroup() ? routes : epochRoutes)
+                .getFirstHop(unit))
+        .forEach((lane, units) -> {
+          lane.batches.add(new Batch(outlets, units.toIntArray(), unitCount, token));
+          batchCount++;
+        });
+  }
+
+  /** Starts one task of the counted exchange, and returns whether there was one. */
+  boolean startCountedFlush() {
+    Map<Lane, IntList> readyUnits = new LinkedHashMap<>();
+    for (int unit : inboxes.listCountedUnits()) {
+      boolean isReady =
+          grid.isHeld(unit)
+              ? table.isOwnedByOtherHolder(unit)
+              : inboxes.getInbox(unit).getCoveredCount()
+                  >= grid.listUnits(grid.getLocalGroup()).length;
+      if (isReady) {
+        Lane lane = getLane(board.getRoutes().getTarget(unit), unit);
+        readyUnits.computeIfAbsent(lane, _ -> new IntArrayList()).add(unit);
+      }
+    }
+    if (batchCount == 0 && readyUnits.isEmpty()) {
+      return false;
+    }
+    // Each worker starts with its next slot, so that no receiver gets all first frames.
+    Lane next =
+        lanes.values().stream()
+            .filter(lane -> !lane.isEncoding)
+            .filter(lane -> !lane.batches.isEmpty() || readyUnits.containsKey(lane))
+            .min(
+                Comparator.comparingInt(lane ->
+                    Math.floorMod(lane.peer - grid.getLocalSlot() - 1, grid.getSlotCount())))
+            .orElse(null);
+    if (next == null) {
+      return false;
+    }
+    return startFlushes(
+        List.of(planCountedFlush(next, readyUnits.getOrDefault(next, IntList.of()))));
+  }
+
+  private Plan planCountedFlush(Lane lane, IntList forwardedUnits) {
+    Frame.Builder frame = Frame.newBuilder();
+    Batch batch = lane.batches.poll();
+    if (batch != null) {
+      batchCount--;
+      frame
+          .addCoveragesBuilder()
+          .setUnitCount(batch.unitCount())
+          .setToken(batch.token())
+          .addAllDestinations(IntList.of(batch.units()));
+    }
+    List<Flush.Forward> forwards = new ArrayList<>();
+    Map<Coverage, Coverage.Builder> coverages = new LinkedHashMap<>();
+    for (int unit : forwardedUnits) {
+      Inbox inbox = inboxes.getInbox(unit);
+      if (!grid.isHeld(unit)) {
+        inbox.createCombiner(job, 2 * grid.getBindingNumber() + 1, unit);
+      }
+      Inbox.Counted counted = inboxes.takeCounted(unit);
+      forwards.add(new Flush.Forward(counted.parcels(), inbox.findCombiner()));
+      Coverage coverage =
+          Coverage.newBuilder().setUnitCount(counted.unitCount()).setToken(counted.token()).build();
+      coverages.computeIfAbsent(coverage, Coverage::toBuilder).addDestinations(unit);
+    }
+    coverages.values().forEach(frame::addCoverages);
+    Epoch epoch = links.getEpoch();
+    Flush flush =
+        new Flush(
+            lane.sentLists,
+            batch == null ? List.of() : batch.outlets(),
+            batch == null ? new int[0] : batch.units(),
+            forwards,
+            epoch.getGeneration(),
+            epoch.getContent() == Epoch.Content.CHANGES ? board.getResidual() : 0,
+            false);
+    return new Plan(lane, flush, frame.build(), 0);
+  }
+
+  /** Returns the number of lanes that had changes at the last flush, at least 1. */
+  int getActiveLaneCount() {
+    return activeLaneCount;
+  }
+
+  /**
+   * Starts one task for at most {@code maxLaneCount} lanes, and returns whether any has changes. It
+   * takes those with the greatest change times age for each byte.
+   *
+   * @param periodNanos the usual time between two frames of a lane
+   */
+  boolean startChangeFlush(int maxLaneCount, long periodNanos) {
+    updatePendingChanges();
+    long nowNanos = loop.nanoTime();
+    double residual = job.getMode() == ExchangeMode.CHANGES ? board.getResidual() : 0;
+    double minChange = MIN_RESIDUAL_SHARE * residual / grid.getSlotCount() / lanes.size();
+    List<Lane> candidates = new ArrayList<>();
+    activeLaneCount = 0;
+    for (Lane lane : lanes.values()) {
+      if (2 * residual < lane.flushResidual
+          || nowNanos - lane.flushNanos > MAX_WITHHELD_PERIODS * periodNanos) {
+        lane.withheldChange = 0;
+      }
+      if (lane.pendingChange - lane.withheldChange > minChange || hasQueuedChanges(lane)) {
+        activeLaneCount++;
+        if (isWritable(lane) && isAccepting(lane)) {
+          candidates.add(lane);
+        }
+      }
+    }
+    activeLaneCount = Math.max(1, activeLaneCount);
+    candidates.sort(
+        Comparator.comparingDouble(lane ->
+            (lane.withheldChange - lane.pendingChange)
+                * (double) (nowNanos - lane.flushNanos)
+                / (double) (lane.frameBytes + MESSAGE_COST_BYTES)));
+    return startFlushes(
+        candidates.stream().limit(maxLaneCount).map(this::planChangeFlush).toList());
+  }
+
+  private static boolean isWritable(Lane lane) {
+    return !lane.isEncoding && lane.framesInFlight < MAX_FRAMES_IN_FLIGHT;
+  }
+
+  /**
+   * Starts one task for all lanes with urgent changes, and returns whether there is such a lane.
+   */
+  boolean startUrgentFlush() {
+    if (job.getMode() != ExchangeMode.CHANGES) {
+      return false;
+    }
+    Routes routes = updateLaneUnits();
+    Map<Lane, List<Flush.Forward>> forwards = new LinkedHashMap<>();
+    List<Outbox> outboxes = table.listOutboxes();
+    for (Lane lane : lanes.values()) {
+      lane.pendingChange = sumUrgentChanges(outboxes, lane.units);
+      if (isWritable(lane) && lane.pendingChange > 0) {
+        forwards.put(lane, new ArrayList<>());
+      }
+    }
+    for (int unit : inboxes.listUnits()) {
+      Inbox inbox = inboxes.getInbox(unit);
+      if (inbox.hasUrgentChanges() && isForwarded(unit)) {
+        Lane lane = getLane(routes.getTarget(unit), unit);
+        if (isWritable(lane)) {
+          lane.pendingChange += inbox.getUrgentChange();
+          forwards
+              .computeIfAbsent(lane, _ -> new ArrayList<>())
+              .add(new Flush.Forward(inbox.takeUrgentChanges(), inbox.findCombiner()));
+        }
+      }
+    }
+    List<Outlet> outlets = table.listUrgentOutlets();
+    long generation = links.getEpoch().getGeneration();
+    List<Plan> plans = new ArrayList<>();
+    forwards.forEach((lane, laneForwards) ->
+        plans.add(
+            new Plan(
+                lane,
+                new Flush(lane.sentLists, outlets, lane.units, laneForwards, generation, 0, true),
+                Frame.getDefaultInstance(),
+                lane.pendingChange)));
+    return startFlushes(plans);
+  }
+
+  private static double sumUrgentChanges(List<Outbox> outboxes, int[] units) {
+    double sum = 0;
+    for (Outbox outbox : outboxes) {
+      for (int unit : units) {
+        sum += outbox.getUrgentChange(unit);
+      }
+    }
+    return sum;
+  }
+
+  private boolean isForwarded(int unit) {
+    return !grid.isHeld(unit) || table.isOwnedByOtherHolder(unit);
+  }
+
+  private static double sumPendingChanges(List<Outbox> outboxes, int[] units) {
+    double sum = 0;
+    for (Outbox outbox : outboxes) {
+      for (int unit : units) {
+        sum += outbox.getPendingChange(unit);
+      }
+    }
+    return sum;
+  }
+
+  private boolean hasQueuedChanges(Lane lane) {
+    return lane.forwardedUnits.intStream().anyMatch(unit -> inboxes.getInbox(unit).hasChanges());
+  }
+
+  /** Relayed sections always go on, or two congested relays would wait for each other. */
+  private boolean isAccepting(Lane lane) {
+    return !board.getWorkerStatus(lane.peer).getIsCongested()
+        || (hasQueuedChanges(lane) && board.getWorkerStatus(grid.getLocalSlot()).getIsCongested());
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Routes updateLaneUnits() {
+    Routes routes = board.getRoutes();
+    if (routes != laneRoutes) {
+      laneRoutes = routes;
+      lanes.values().forEach(lane -> lane.units = new int[0]);
+      // A unit's task takes the changes of its own worker straight from the outboxes.
+      groupUnitsByLane(
+              unit -> routes.getTarget(unit) == grid.getLocalSlot() ? -1 : routes.getFirstHop(unit))
+          .forEach((lane, units) -> lane.units = units.toIntArray());
+    }
+    return routes;
+  }
+
+  private void updatePendingChanges() {
+    Routes routes = updateLaneUnits();
+    List<Outbox> outboxes = table.listOutboxes();
+    for (Lane lane : lanes.values()) {
+      lane.forwardedUnits.clear();
+      lane.pendingChange = sumPendingChanges(outboxes, lane.units);
+    }
+    for (int unit : inboxes.listUnits()) {
+      Inbox inbox = inboxes.getInbox(unit);
+      if ((inbox.hasChanges() || inbox.getPendingChange() > 0) && isForwarded(unit)) {
+        Lane lane = getLane(routes.getTarget(unit), unit);
+        lane.forwardedUnits.add(unit);
+        lane.pendingChange += inbox.getPendingChange();
+      }
+    }
+  }
+
+  private Plan planChangeFlush(Lane lane) {
+    List<Flush.Forward> forwards = new ArrayList<>();
+    for (int unit : lane.forwardedUnits) {
+      Inbox inbox = inboxes.getInbox(unit);
+      forwards.add(new Flush.Forward(inbox.takeChanges(), inbox.findCombiner()));
+    }
+    Flush flush =
+        new Flush(
+            lane.sentLists,
+            table.listOutlets(),
+            lane.flushCount++ % groupRounds == 0
+                ? lane.units
+                : IntStream.of(lane.units)
+                    .filter(unit -> grid.getUnitGroup(unit) == grid.getLocalGroup())
+                    .toArray(),
+            forwards,
+            links.getEpoch().getGeneration(),
+            board.getResidual(),
+            false);
+    lane.flushNanos = loop.nanoTime();
+    lane.flushResidual = board.getResidual();
+    return new Plan(
+        lane, flush, Frame.getDefaultInstance(), lane.pendingChange - lane.withheldChange);
+  }
+
+  private boolean startFlushes(List<Plan> plans) {
+    if (plans.isEmpty()) {
+      return false;
+    }
+    long epochId = links.getEpoch().getId();
+    plans.forEach(plan -> plan.lane().isEncoding = true);
+    encodingCount++;
+    double change = plans.stream().mapToDouble(Plan::change).sum();
+    encodingChange += change;
+    executor.submitTask(
+        TaskExecutor.Priority.NORMAL,
+        "flush",
+        () -> plans.stream().map(plan -> plan.flush().encodeFrame()).toList(),
+        results -> {
+          encodingChange = --encodingCount == 0 ? 0 : encodingChange - change;
+          board.markChanged();
+          for (int index = 0; index < plans.size(); index++) {
+            sendFrame(plans.get(index), results.get(index), epochId);
+          }
+          onEvent.run();
+        });
+    return true;
+  }
+
+  private void sendFrame(Plan plan, Flush.Result result, long epochId) {
+    Lane lane = plan.lane();
+    lane.isEncoding = false;
+    if (!lanes
+        .subMap(lane.peer * lanesPerLink, (lane.peer + 1) * lanesPerLink)
+        .containsValue(lane)) {
+      return;
+    }
+    boolean isRemote = lane.peer != grid.getLocalSlot();
+    if (result.lists() != null) {
+      exchangeBytes += isRemote ? result.lists().remaining() : 0;
+      links.send(lane.peer, Message.newBuilder().setHasLists(true), result.lists(), null);
+    }
+    boolean isCounted = plan.frame().getCoveragesCount() > 0;
+    boolean hasAllChanges = !isCounted && !plan.flush().isUrgent();
+    if (hasAllChanges && job.getMode() == ExchangeMode.CHANGES) {
+      lane.withheldChange = sumPendingChanges(table.listOutboxes(), plan.flush().units());
+      for (Flush.Forward forward : plan.flush().forwards()) {
+        lane.withheldChange +=
+            forward.combiner() == null ? 0 : forward.combiner().getPendingChange();
+      }
+    }
+    if (epochId != links.getEpoch().getId() || (result.sections() == null && !isCounted)) {
+      return;
+    }
+    ByteBuffer payload = requireNonNullElse(result.sections(), ByteBuffer.allocate(0));
+    long remoteBytes = isRemote ? payload.remaining() : 0;
+    if (isCounted && links.getEpoch().getContent() == Epoch.Content.TOTALS) {
+      certificateBytes += remoteBytes;
+    } else {
+      exchangeBytes += remoteBytes;
+      lane.frameBytes = plan.flush().isUrgent() ? lane.frameBytes : payload.remaining();
+    }
+    Message.Builder message = Message.newBuilder().setFrame(plan.frame());
+    links.addToBalance(1, isCounted ? 0 : result.change());
+    if (isCounted) {
+      // An epoch has one counted exchange, which bounds these frames.
+      links.send(lane.peer, message, payload, null);
+      return;
+    }
+    if (hasAllChanges && (grid.getGroupCount() == 1 || !grid.isInLocalGroup(lane.peer))) {
+      changeFrameCount++;
+    }
+    lane.framesInFlight++;
+    links.send(
+        lane.peer,
+        message,
+        payload,
+        () -> {
+          lane.framesInFlight--;
+          onEvent.run();
+        });
+  }
+
+  /** Returns the change that running tasks have taken from the inboxes and outboxes. */
+  double getEncodingChange() {
+    return encodingChange;
+  }
+
+  boolean isEncoding() {
+    return encodingCount > 0;
+  }
+
+  boolean hasUnsentBatches() {
+    return batchCount > 0 || encodingCount > 0;
+  }
+
+  /**
+   * Returns how often this worker has sent changes to each other group in this epoch, or to each
+   * other worker if there is one group.
+   */
+  long countChangeExchanges() {
+    int peerCount = grid.getGroupCount() == 1 ? grid.getSlotCount() : grid.getGroupCount();
+    return changeFrameCount / ((long) (peerCount - 1) * lanesPerLink);
+  }
+
+  /** Adds the bytes that this worker has sent since the last call to {@code report}. */
+  void takeByteCounts(Report.Builder report) {
+    report.setExchangeBytes(exchangeBytes).setCertificateBytes(certificateBytes);
+    exchangeBytes = 0;
+    certificateBytes = 0;
+  }
+}

@@ -1,0 +1,148 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.worker.fixedpoint.proto.Epoch;
+import io.stagger.worker.runtime.FailureDetector;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts an epoch without a worker that is lost, or that is silent and in this group. The other
+ * holders take its units, all other units keep their values, and the totals replace whatever the
+ * worker had sent. A wrong suspicion costs one global round.
+ */
+final class Recovery {
+  /** A takeover costs about two steps and the tasks since a backup, so such a pause is awaited. */
+  private static final int MIN_SUSPICION_TICKS = 6;
+
+  private static final int SUSPICION_STEPS = 2;
+
+  /** The delay then exceeds the leader's failure timeout. */
+  private static final int MAX_DOUBLING_COUNT = 8;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  private final Grid grid;
+  private final FailureDetector detector;
+  private final Links links;
+  private final StatusBoard board;
+  private final EpochPlanner planner;
+  private final boolean allowsTakeover;
+  private final Consumer<Epoch> epochStarter;
+
+  /** For each slot, the placement epoch in which it last lost a worker. */
+  private final int[] lossEpochs;
+
+  /** An epoch with an earlier placement waits for a lost worker. */
+  private int minPlacementEpoch = Integer.MIN_VALUE;
+
+  private int outdatedTicks;
+  private int suspicionTicks;
+
+  Recovery(
+      Grid grid,
+      FailureDetector detector,
+      Links links,
+      StatusBoard board,
+      EpochPlanner planner,
+      boolean allowsTakeover,
+      Consumer<Epoch> epochStarter) {
+    this.grid = grid;
+    this.detector = detector;
+    this.links = links;
+    this.board = board;
+    this.planner = planner;
+    this.allowsTakeover = allowsTakeover;
+    this.epochStarter = epochStarter;
+    lossEpochs = new int[grid.getSlotCount()];
+    Arrays.fill(lossEpochs, Integer.MIN_VALUE);
+  }
+
+  void startEpoch(Epoch epoch) {
+    outdatedTicks = 0;
+    for (int slot = 0; slot < lossEpochs.length; slot++) {
+      if (lossEpochs[slot] > epoch.getPlacementEpoch()
+          && !epoch.getExcludedSlotsList().contains(slot)) {
+        minPlacementEpoch = Math.max(minPlacementEpoch, lossEpochs[slot]);
+      }
+    }
+  }
+
+  /** Must precede the reset of the slot's status. The loss of an absent worker changes nothing. */
+  void recordLoss(int slot, int placementEpoch) {
+    lossEpochs[slot] = placementEpoch;
+    if (!board.isAbsent(slot)) {
+      minPlacementEpoch = lossEpochs[slot];
+    }
+  }
+
+  private boolean isOutdated() {
+    return links.getEpoch().getPlacementEpoch() < minPlacementEpoch;
+  }
+
+  /**
+   * The root or its deputy recovers at once. The others do so only if that epoch does not arrive.
+   */
+  void recoverIfResponsible() {
+    int root = links.getEpoch().getRoot();
+    int responsibleSlot =
+        IntStream.concat(IntStream.of(root), IntStream.of(grid.listSlots(grid.getGroup(root))))
+            .filter(slot -> !board.isAbsent(slot))
+            .findFirst()
+            .orElse(-1);
+    if (isOutdated() && responsibleSlot == grid.getLocalSlot()) {
+      epochStarter.accept(planRecovery(planner.chooseExcludedSlots()).build());
+    }
+  }
+
+  /** Workers wait for different times, so that few of them start an epoch. */
+  void onTick(long stepNanos) {
+    int rank = grid.getColumn(grid.getLocalSlot());
+    outdatedTicks = isOutdated() ? outdatedTicks + 1 : 0;
+    if (outdatedTicks > detector.getTimeoutTicks() + rank + grid.getLocalGroup()) {
+      epochStarter.accept(planRecovery(planner.chooseExcludedSlots()).build());
+    }
+    if (!allowsTakeover || links.getEpoch().getId() < 0) {
+      return;
+    }
+    int[] peers =
+        IntStream.of(grid.listSlots(grid.getLocalGroup()))
+            .filter(slot -> slot != grid.getLocalSlot() && !board.isAbsent(slot))
+            .toArray();
+    IntStream.of(peers).forEach(detector::probeIfSilent);
+    int[] suspects = IntStream.of(peers).filter(detector::isSuspected).toArray();
+    // A worker that hears few of its peers is itself cut off.
+    boolean isSuspicious = suspects.length > 0 && 2 * suspects.length <= peers.length + 1;
+    suspicionTicks = isSuspicious ? suspicionTicks + 1 : 0;
+    int doublingCount = planner.getProgress().getTakeoverCount();
+    long delayTicks =
+        Math.max(
+            MIN_SUSPICION_TICKS << doublingCount,
+            SUSPICION_STEPS * stepNanos / FailureDetector.TICK_INTERVAL.toNanos());
+    if (suspicionTicks <= delayTicks + rank) {
+      return;
+    }
+    BitSet excludedSlots = planner.chooseExcludedSlots(suspects);
+    if (IntStream.of(suspects).anyMatch(excludedSlots::get)) {
+      LOG.info("starting an epoch without the silent workers {}", Arrays.toString(suspects));
+      suspicionTicks = 0;
+      Epoch.Builder epoch = planRecovery(excludedSlots);
+      // An epoch loads every worker, which could otherwise cause the next suspicion.
+      epoch.getProgressBuilder().setTakeoverCount(Math.min(doublingCount + 1, MAX_DOUBLING_COUNT));
+      epochStarter.accept(epoch.build());
+    }
+  }
+
+  /** Drops the estimates, because units may return to older values. */
+  Epoch.Builder planRecovery(BitSet excludedSlots) {
+    Epoch.Builder epoch =
+        planner
+            .planNextEpoch(Epoch.Content.TOTALS, Epoch.Snapshot.NONE, excludedSlots)
+            .setIsRecovery(true);
+    epoch.getProgressBuilder().clearEstimate().clearMinEstimate().clearFailedBound();
+    return epoch;
+  }
+}

@@ -1,0 +1,217 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.api.JobParameters;
+import io.stagger.transport.runtime.EventLoop;
+import io.stagger.worker.fixedpoint.proto.Epoch;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.stage.TuningSwitches;
+import java.time.Duration;
+import java.util.OptionalLong;
+
+/**
+ * Chooses the task for each free thread. Moves and the counted exchange come first, because other
+ * workers wait for them. Then come the sparse tasks and the frames of slow vertices, which converge
+ * only by hops, then the frames that dense tasks have earned, and then those tasks.
+ */
+final class Scheduler {
+  /** How often the mean link gets all changes while a worker runs each of its units once. */
+  private static final int DEFAULT_FLUSHES_PER_STEP = 2;
+
+  /** How often urgent changes are pushed and sent in that time. More often only costs frames. */
+  private static final int DEFAULT_HOPS_PER_STEP = 8;
+
+  /** A thread without a dense task has time for this many times as many hops. */
+  private static final int IDLE_HOP_FACTOR = 4;
+
+  /** The limits of the time between two messages to one neighbor, while there is news. */
+  private static final long MIN_INTERVAL_NANOS = 500_000;
+
+  private static final long MAX_STATUS_INTERVAL_NANOS = 25_000_000;
+
+  /** Limits how often one kind of work is looked for, and skips the search if nothing is new. */
+  private final class Throttle {
+    private long lastNanos = loop.nanoTime();
+    private long seenEventCount;
+
+    boolean tryAcquire(long intervalNanos) {
+      if (seenEventCount == eventCount) {
+        return false;
+      }
+      long remainingNanos = lastNanos + intervalNanos - loop.nanoTime();
+      if (remainingNanos > 0) {
+        wakeUpIn(remainingNanos);
+        return false;
+      }
+      lastNanos = loop.nanoTime();
+      seenEventCount = eventCount;
+      return true;
+    }
+  }
+
+  private final EventLoop loop;
+  private final TaskExecutor executor;
+  private final Links links;
+  private final UnitTable table;
+  private final SpeedMeter meter;
+  private final UnitLoader loader;
+  private final Exchange exchange;
+  private final UnitRunner runner;
+  private final EagerTasks tasks;
+  private final Balancer balancer;
+  private final Runnable onTimer;
+  private final int flushesPerStep;
+  private final int hopsPerStep;
+  private final Throttle sparseTasks;
+  private final Throttle urgentFlushes;
+  private final Throttle idleFlushes;
+  private final Throttle reductions;
+
+  /** The number of lanes for which this worker's dense tasks have earned a flush. */
+  private double flushCredit;
+
+  private long eventCount;
+  private boolean hasNewUrgentChanges;
+  private OptionalLong wakeUpNanos = OptionalLong.empty();
+
+  Scheduler(
+      EventLoop loop,
+      JobParameters switches,
+      TaskExecutor executor,
+      Links links,
+      UnitTable table,
+      SpeedMeter meter,
+      UnitLoader loader,
+      Exchange exchange,
+      UnitRunner runner,
+      EagerTasks tasks,
+      Balancer balancer,
+      Runnable onTimer) {
+    this.loop = loop;
+    this.executor = executor;
+    this.links = links;
+    this.table = table;
+    this.meter = meter;
+    this.loader = loader;
+    this.exchange = exchange;
+    this.runner = runner;
+    this.tasks = tasks;
+    this.balancer = balancer;
+    this.onTimer = onTimer;
+    flushesPerStep =
+        TuningSwitches.parseCount(switches, "flushes-per-step", DEFAULT_FLUSHES_PER_STEP, 1, 64);
+    hopsPerStep =
+        TuningSwitches.parseCount(switches, "hops-per-step", DEFAULT_HOPS_PER_STEP, 1, 64);
+    sparseTasks = new Throttle();
+    urgentFlushes = new Throttle();
+    idleFlushes = new Throttle();
+    reductions = new Throttle();
+  }
+
+  /** Something has happened that may have created work. */
+  void recordEvent() {
+    eventCount++;
+  }
+
+  void recordDenseTask() {
+    double laneCount = exchange.getActiveLaneCount();
+    flushCredit =
+        Math.min(
+            laneCount,
+            flushCredit + laneCount * flushesPerStep / Math.max(1, table.countOwnedUnits()));
+  }
+
+  /** The results of a sparse task are sent without delay. */
+  void recordSparseTask() {
+    hasNewUrgentChanges = true;
+  }
+
+  /** Returns the time in which this worker would now run a dense task on each of its units. */
+  long estimateStepNanos() {
+    return meter.estimateStepNanos(table.countOwnedUnits());
+  }
+
+  private long computeInterval(int countPerStep) {
+    return Math.max(MIN_INTERVAL_NANOS, estimateStepNanos() / countPerStep);
+  }
+
+  void startTasks() {
+    while (executor.hasFreeThread() && startTask()) {
+      // Each iteration occupies one thread.
+    }
+    // Other schedules need no status once their units have published, and send it with reports.
+    if (links.getEpoch().getId() >= 0
+        && (isEager() || !table.hasReached(HeldUnit.Phase.PUBLISHED))) {
+      long intervalNanos =
+          Math.min(MAX_STATUS_INTERVAL_NANOS, computeInterval(hopsPerStep / 2 + 1));
+      if (links.sendStatus(intervalNanos, onTimer)) {
+        wakeUpIn(intervalNanos);
+      }
+    }
+  }
+
+  private boolean isEager() {
+    return links.getEpoch().getSchedule() == Epoch.Schedule.EAGER;
+  }
+
+  /** Starts the most urgent task, and returns whether there was one. */
+  private boolean startTask() {
+    if (balancer.startTask()
+        || exchange.startCountedFlush()
+        || loader.startTask()
+        || runner.startCountedTask()) {
+      return true;
+    }
+    // Changes follow this worker's own part of the counted exchange.
+    if (!isEager()
+        || runner.isAwaitingCertificate()
+        || !table.hasReached(HeldUnit.Phase.PUBLISHED)) {
+      return false;
+    }
+    if (startHop(computeInterval(hopsPerStep))) {
+      return true;
+    }
+    long flushNanos = computeInterval(flushesPerStep);
+    int laneCount =
+        Math.min(
+            (int) flushCredit,
+            Math.ceilDiv(exchange.getActiveLaneCount(), executor.getThreadCount()));
+    flushCredit -= laneCount;
+    if ((laneCount > 0 && exchange.startChangeFlush(laneCount, flushNanos))
+        || tasks.startDenseTask(estimateStepNanos())) {
+      return true;
+    }
+    long hopNanos = computeInterval(hopsPerStep * IDLE_HOP_FACTOR);
+    return startHop(hopNanos)
+        || (reductions.tryAcquire(hopNanos) && tasks.startReduction())
+        || (idleFlushes.tryAcquire(computeInterval(2 * flushesPerStep))
+            && exchange.startChangeFlush(Integer.MAX_VALUE, flushNanos));
+  }
+
+  private boolean startHop(long intervalNanos) {
+    if (!hasNewUrgentChanges && sparseTasks.tryAcquire(intervalNanos) && tasks.startSparseTasks()) {
+      return true;
+    }
+    if (tasks.isRunningSparseTask()) {
+      return false;
+    }
+    boolean isDue = urgentFlushes.tryAcquire(hasNewUrgentChanges ? 0 : intervalNanos);
+    hasNewUrgentChanges = false;
+    return isDue && exchange.startUrgentFlush();
+  }
+
+  private void wakeUpIn(long delayNanos) {
+    long dueNanos = loop.nanoTime() + delayNanos;
+    if (wakeUpNanos.isPresent() && wakeUpNanos.getAsLong() - dueNanos <= 0) {
+      return;
+    }
+    wakeUpNanos = OptionalLong.of(dueNanos);
+    loop.schedule(
+        Duration.ofNanos(delayNanos),
+        () -> {
+          if (wakeUpNanos.equals(OptionalLong.of(dueNanos))) {
+            wakeUpNanos = OptionalLong.empty();
+            onTimer.run();
+          }
+        });
+  }
+}

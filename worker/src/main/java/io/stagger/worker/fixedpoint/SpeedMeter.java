@@ -1,0 +1,124 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.worker.fixedpoint.proto.WorkerStatus;
+import java.util.Arrays;
+
+/**
+ * Measures this worker's slowdown: the time of its recent tasks over the time that the median other
+ * worker of its group takes for the same work. Only tasks of one class are compared.
+ */
+final class SpeedMeter {
+  static final int OPEN_CLASS = 0;
+  static final int PUBLISH_CLASS = 1;
+  static final int RESIDUAL_CLASS = 2;
+  static final int DENSE_CLASS = 3;
+  private static final int CLASS_COUNT = 4;
+
+  /** A worker becomes slow above the first slowdown, and stays so down to the second. */
+  private static final double SLOW_THRESHOLD = 1.6;
+
+  private static final double RECOVERY_THRESHOLD = 1.25;
+
+  /** Shorter measurements show the operating system's time slices, and not a worker's speed. */
+  private static final double MIN_WINDOW_NANOS = 50e6;
+
+  private static final double MIN_DECAY_PER_TASK = 0.8;
+
+  /**
+   * One task counts with at most this delay, or else with the slowdown so far plus this growth. So
+   * a single pause does not make a worker slow.
+   */
+  private static final double MAX_DELAY_NANOS = MIN_WINDOW_NANOS / 2.5;
+
+  private static final double MAX_RATIO_GROWTH = 2.5;
+
+  private final Grid grid;
+  private final StatusBoard board;
+  private final int threadCount;
+  private final double[] classNanos = new double[CLASS_COUNT];
+  private final double[] classWork = new double[CLASS_COUNT];
+  private double actualNanos;
+  private double expectedNanos;
+  private double measuredNanos;
+  private int sampleCount;
+  private double taskNanos;
+  private double slowdown = 1;
+  private boolean isSlow;
+
+  SpeedMeter(Grid grid, StatusBoard board, int threadCount) {
+    this.grid = grid;
+    this.board = board;
+    this.threadCount = threadCount;
+  }
+
+  void recordTask(int taskClass, long work, long taskDurationNanos) {
+    double expected = computeMedianRate(taskClass) * (double) work;
+    double nanos = (double) taskDurationNanos;
+    if (expected > 0) {
+      nanos =
+          Math.min(
+              nanos,
+              Math.max(expected + MAX_DELAY_NANOS, expected * (MAX_RATIO_GROWTH + slowdown)));
+    }
+    taskNanos += (taskNanos == 0 ? 1 : 1 - MIN_DECAY_PER_TASK) * (nanos - taskNanos);
+    classNanos[taskClass] = MIN_DECAY_PER_TASK * classNanos[taskClass] + nanos;
+    classWork[taskClass] = MIN_DECAY_PER_TASK * classWork[taskClass] + (double) work;
+    if (expected == 0) {
+      return;
+    }
+    double decay = Math.max(MIN_DECAY_PER_TASK, Math.exp(-nanos / threadCount / MIN_WINDOW_NANOS));
+    actualNanos = decay * actualNanos + nanos;
+    expectedNanos = decay * expectedNanos + expected;
+    measuredNanos += nanos / threadCount;
+    if (++sampleCount > 1 && measuredNanos >= MIN_WINDOW_NANOS) {
+      slowdown = actualNanos / expectedNanos;
+      isSlow = slowdown > (isSlow ? RECOVERY_THRESHOLD : SLOW_THRESHOLD);
+    }
+  }
+
+  /** Assumes the normal speed. A worker without units has no task that could correct a slowdown. */
+  void resetSlowdown() {
+    actualNanos = expectedNanos;
+    slowdown = 1;
+    isSlow = false;
+  }
+
+  /** Returns 0 unless half of the present peers have run such a task. */
+  private double computeMedianRate(int taskClass) {
+    int[] slots = grid.listSlots(grid.getLocalGroup());
+    double[] rates = new double[slots.length];
+    int peerCount = 0;
+    int rateCount = 0;
+    for (int slot : slots) {
+      if (slot != grid.getLocalSlot() && !board.isAbsent(slot)) {
+        peerCount++;
+        WorkerStatus status = board.getWorkerStatus(slot);
+        if (taskClass < status.getRatesCount() && status.getRates(taskClass) > 0) {
+          rates[rateCount++] = status.getRates(taskClass);
+        }
+      }
+    }
+    Arrays.sort(rates, 0, rateCount);
+    return 2 * rateCount < peerCount ? 0 : rates[(rateCount - 1) / 2];
+  }
+
+  double getSlowdown() {
+    return slowdown;
+  }
+
+  boolean isSlow() {
+    return isSlow;
+  }
+
+  /** Returns the time in which this worker would now run each of {@code unitCount} units once. */
+  long estimateStepNanos(int unitCount) {
+    return (long) (taskNanos * Math.max(1, (double) unitCount / threadCount));
+  }
+
+  void addRates(WorkerStatus.Builder status) {
+    for (int taskClass = 0; taskClass < CLASS_COUNT; taskClass++) {
+      status.addRates(
+          classWork[taskClass] == 0 ? 0 : (float) (classNanos[taskClass] / classWork[taskClass]));
+    }
+  }
+}

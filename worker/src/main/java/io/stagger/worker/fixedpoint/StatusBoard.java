@@ -1,0 +1,418 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.worker.fixedpoint.proto.Epoch;
+import io.stagger.worker.fixedpoint.proto.GroupStatus;
+import io.stagger.worker.fixedpoint.proto.Message;
+import io.stagger.worker.fixedpoint.proto.UnitStatus;
+import io.stagger.worker.fixedpoint.proto.WorkerStatus;
+import io.stagger.worker.fixedpoint.unit.ExchangeMode;
+import io.stagger.worker.fixedpoint.unit.UnitJob;
+import io.stagger.worker.fixedpoint.unit.UnitTotals;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this worker knows about the others in the current epoch: the status of each worker and unit
+ * of its group, and one status for each other group. Statuses travel with other messages. They
+ * steer routes, moves and the time of a global round, and never reach a result.
+ */
+final class StatusBoard {
+  /** The inputs of a reduction, which calls the job and therefore runs in a task. */
+  record Snapshot(
+      long sequence,
+      long epochId,
+      List<@Nullable UnitTotals> units,
+      List<@Nullable UnitTotals> otherGroups,
+      double residual) {
+    Reduction reduce(UnitJob job) {
+      UnitTotals group = reduceIfComplete(job, units);
+      List<@Nullable UnitTotals> groups = new ArrayList<>(otherGroups);
+      if (!units.isEmpty()) {
+        groups.add(group);
+      }
+      UnitTotals global = reduceIfComplete(job, groups);
+      double estimate =
+          global == null || !Double.isFinite(residual)
+              ? Double.POSITIVE_INFINITY
+              : job.computeCertificate(
+                      new UnitTotals(residual, global.aggregates(), global.depth()))
+                  .errorBound();
+      return new Reduction(sequence, epochId, group, global, residual, estimate);
+    }
+
+    private static @Nullable UnitTotals reduceIfComplete(
+        UnitJob job, List<@Nullable UnitTotals> totals) {
+      List<UnitTotals> known = totals.stream().filter(Objects::nonNull).toList();
+      return known.isEmpty() || known.size() < totals.size()
+          ? null
+          : TotalsCodec.reduceTotals(job, known);
+    }
+  }
+
+  /** {@code estimate} is the error bound that {@code residual} would give. */
+  record Reduction(
+      long sequence,
+      long epochId,
+      @Nullable UnitTotals group,
+      @Nullable UnitTotals global,
+      double residual,
+      double estimate) {}
+
+  private final Grid grid;
+
+  /** Whether only a residual of 0 ends the job, so that the balances must match exactly. */
+  private final boolean needsExactBalance;
+
+  private final WorkerStatus[] workers;
+  private final GroupStatus[] groups;
+  private final @Nullable UnitTotals[] groupTotals;
+  private final @Nullable UnitTotals[] unitTotals;
+  private final int[] unitVersions;
+  private final int[] taskCounts;
+  private final BitSet movedUnits = new BitSet();
+  private final BitSet absentSlots = new BitSet();
+  private final BitSet slowSlots = new BitSet();
+
+  /** The status of each owned unit, and the local version at which it changed. */
+  private final Map<Integer, Change> ownedUnits = new TreeMap<>();
+
+  private record Change(UnitStatus status, long version) {}
+
+  /** For each peer, the local or the group version that it has. */
+  private final long[] sentVersions;
+
+  private Supplier<WorkerStatus> statusSource = WorkerStatus::getDefaultInstance;
+  private long epochId;
+  private long localVersion = 1;
+  private long groupVersion = 1;
+  private long inputVersion = 1;
+  private long statusVersion;
+  private long snapshotVersion;
+  private long reducedVersion;
+  private long groupTaskCount;
+  private double finiteResidual;
+  private boolean hasConstantTotals;
+  private @Nullable UnitTotals globalTotals;
+  private @Nullable Routes routes;
+
+  StatusBoard(Grid grid, UnitJob job) {
+    this.grid = grid;
+    needsExactBalance = job.getMode() == ExchangeMode.MINIMA;
+
+    workers = new WorkerStatus[grid.getSlotCount()];
+    Arrays.fill(workers, WorkerStatus.getDefaultInstance());
+    groups = new GroupStatus[grid.getGroupCount()];
+    groupTotals = new UnitTotals[groups.length];
+    unitTotals = new UnitTotals[grid.getUnitCount()];
+    unitVersions = new int[unitTotals.length];
+    taskCounts = new int[unitTotals.length];
+    sentVersions = new long[workers.length];
+  }
+
+  void setStatusSource(Supplier<WorkerStatus> source) {
+    statusSource = source;
+  }
+
+  void startEpoch(Epoch epoch) {
+    epochId = epoch.getId();
+    hasConstantTotals = false;
+    if (epoch.hasConstantTotals()) {
+      setConstantTotals(TotalsCodec.decodeTotals(epoch.getConstantTotals()));
+    }
+    absentSlots.clear();
+    absentSlots.or(Grid.toBitSet(epoch.getExcludedSlotsList()));
+    movedUnits.clear();
+    movedUnits.or(Grid.toBitSet(epoch.getMovedUnitsList()));
+    for (int slot = 0; slot < workers.length; slot++) {
+      workers[slot] =
+          workers[slot].toBuilder()
+              .setResidual(absentSlots.get(slot) ? 0 : Double.POSITIVE_INFINITY)
+              .clearBalance()
+              .clearIsCongested()
+              .build();
+    }
+    absentSlots.clear(grid.getLocalSlot());
+    for (int group = 0; group < groups.length; group++) {
+      double residual = grid.listUnits(group).length == 0 ? 0 : Double.POSITIVE_INFINITY;
+      groups[group] = GroupStatus.newBuilder().setResidual(residual).build();
+    }
+    Arrays.fill(unitVersions, 0);
+    Arrays.fill(taskCounts, 0);
+    groupTaskCount = 0;
+    ownedUnits.clear();
+    routes = null;
+    markChanged();
+  }
+
+  /** Forgets the worker of {@code slot}, which has been lost or replaced. */
+  void resetSlot(int slot) {
+    workers[slot] = WorkerStatus.getDefaultInstance();
+    sentVersions[slot] = 0;
+    absentSlots.set(slot);
+    slowSlots.clear(slot);
+    routes = null;
+    markChanged();
+  }
+
+  /** The result of the status source has changed. */
+  void markChanged() {
+    localVersion++;
+    groupVersion++;
+    inputVersion++;
+  }
+
+  /** Publishes the status of a unit that this worker owns. */
+  void putOwnedUnit(UnitStatus status) {
+    markChanged();
+    ownedUnits.put(status.getUnit(), new Change(status, localVersion));
+    applyUnitStatus(grid.getLocalSlot(), status);
+  }
+
+  /** Records that the other holder owns {@code unit}. */
+  void removeOwnedUnit(int unit) {
+    markChanged();
+    ownedUnits.remove(unit);
+    setOwner(unit, grid.getOtherHolder(unit, grid.getLocalSlot()));
+  }
+
+  boolean hasUnsentStatus(int peer) {
+    return sentVersions[peer] < (grid.isInLocalGroup(peer) ? localVersion : groupVersion);
+  }
+
+  /** Adds the statuses that {@code peer} does not have to {@code message}. */
+  void attachStatus(int peer, Message.Builder message) {
+    if (!hasUnsentStatus(peer)) {
+      return;
+    }
+    WorkerStatus status = getWorkerStatus(grid.getLocalSlot());
+    if (grid.isInLocalGroup(peer)) {
+      message.setWorkerStatus(status);
+      for (Change change : ownedUnits.values()) {
+        if (change.version() > sentVersions[peer]) {
+          message.addUnitStatuses(change.status());
+        }
+      }
+      sentVersions[peer] = localVersion;
+    } else {
+      message.setGroupStatus(createGroupStatus());
+      message.setWorkerStatus(WorkerStatus.newBuilder().setIsCongested(status.getIsCongested()));
+      sentVersions[peer] = groupVersion;
+    }
+  }
+
+  /** Applies the statuses of {@code message}, which belongs to the current epoch. */
+  void applyStatus(int sender, Message message) {
+    if (!message.hasWorkerStatus()) {
+      return;
+    }
+    inputVersion++;
+    workers[sender] = message.getWorkerStatus();
+    if (grid.isInLocalGroup(sender)) {
+      groupVersion++;
+      setFlag(absentSlots, sender, false);
+      setFlag(slowSlots, sender, workers[sender].getIsSlow());
+      message.getUnitStatusesList().forEach(status -> applyUnitStatus(sender, status));
+    } else {
+      applyGroupStatus(grid.getGroup(sender), message.getGroupStatus());
+    }
+  }
+
+  private void applyUnitStatus(int owner, UnitStatus status) {
+    int unit = status.getUnit();
+    if (status.getVersion() <= unitVersions[unit]) {
+      return;
+    }
+    unitVersions[unit] = status.getVersion();
+    groupTaskCount += status.getTaskCount() - taskCounts[unit];
+    taskCounts[unit] = status.getTaskCount();
+    if (status.hasTotals()) {
+      unitTotals[unit] = TotalsCodec.decodeTotals(status.getTotals());
+    }
+    // A holder knows the owner better than a status that preceded a move.
+    if (owner == grid.getLocalSlot() || !ownedUnits.containsKey(unit)) {
+      setOwner(unit, owner);
+    }
+  }
+
+  private void applyGroupStatus(int group, GroupStatus status) {
+    GroupStatus previous = groups[group];
+    groups[group] = status;
+    if (status.hasTotals()) {
+      groupTotals[group] = TotalsCodec.decodeTotals(status.getTotals());
+    }
+    BitSet absent = Grid.toBitSet(status.getAbsentSlotsList());
+    BitSet slow = Grid.toBitSet(status.getSlowSlotsList());
+    for (int slot : grid.listSlots(group)) {
+      absentSlots.set(slot, absent.get(slot) || !grid.getPlacement().isLive(slot));
+      slowSlots.set(slot, slow.get(slot));
+    }
+    // The first status of an epoch replaces the epoch's own list.
+    if (!previous.hasTotals() || !previous.getMovedUnitsList().equals(status.getMovedUnitsList())) {
+      BitSet moved = Grid.toBitSet(status.getMovedUnitsList());
+      for (int unit : grid.listUnits(group)) {
+        setFlag(movedUnits, unit, moved.get(unit));
+      }
+    }
+  }
+
+  private void setOwner(int unit, int owner) {
+    setFlag(movedUnits, unit, owner != grid.getHome(unit));
+  }
+
+  private void setFlag(BitSet flags, int index, boolean value) {
+    if (flags.get(index) != value) {
+      flags.set(index, value);
+      routes = null;
+    }
+  }
+
+  WorkerStatus getWorkerStatus(int slot) {
+    if (slot == grid.getLocalSlot() && statusVersion != localVersion) {
+      statusVersion = localVersion;
+      workers[slot] = statusSource.get();
+      setFlag(slowSlots, slot, workers[slot].getIsSlow());
+    }
+    return workers[slot];
+  }
+
+  private GroupStatus createGroupStatus() {
+    int group = grid.getLocalGroup();
+    GroupStatus.Builder status = GroupStatus.newBuilder().setTaskCount(groupTaskCount);
+    for (int slot : grid.listSlots(group)) {
+      WorkerStatus worker = getWorkerStatus(slot);
+      status
+          .setResidual(status.getResidual() + worker.getResidual())
+          .setBalance(status.getBalance() + worker.getBalance());
+      if (absentSlots.get(slot)) {
+        status.addAbsentSlots(slot);
+      } else if (slowSlots.get(slot)) {
+        status.addSlowSlots(slot);
+      }
+    }
+    movedUnits.stream()
+        .filter(unit -> grid.getUnitGroup(unit) == group)
+        .forEach(status::addMovedUnits);
+    UnitTotals totals = groupTotals[group];
+    if (totals != null) {
+      status.setTotals(TotalsCodec.encodeTotals(totals));
+    }
+    return status.build();
+  }
+
+  boolean hasUnreducedStatus() {
+    return snapshotVersion < inputVersion;
+  }
+
+  /** {@code residualFactor} multiplies the residual from which the estimate is computed. */
+  Snapshot takeSnapshot(double residualFactor) {
+    snapshotVersion = inputVersion;
+    List<@Nullable UnitTotals> units = new ArrayList<>();
+    for (int unit : grid.listUnits(grid.getLocalGroup())) {
+      units.add(unitTotals[unit]);
+    }
+    List<@Nullable UnitTotals> otherGroups = new ArrayList<>();
+    groups[grid.getLocalGroup()] = createGroupStatus();
+    double residual = 0;
+    double balance = 0;
+    for (int group = 0; group < groups.length; group++) {
+      residual += groups[group].getResidual();
+      balance += groups[group].getBalance();
+      if (group != grid.getLocalGroup() && grid.listUnits(group).length > 0) {
+        otherGroups.add(groupTotals[group]);
+      }
+    }
+    // The balances have different ages, so their sum can be negative.
+    residual += needsExactBalance ? Math.abs(balance) : Math.max(0, balance);
+    finiteResidual = Double.isFinite(residual) ? residual : finiteResidual;
+    return new Snapshot(inputVersion, epochId, units, otherGroups, residual * residualFactor);
+  }
+
+  /** Returns false, and ignores {@code reduction}, if it is outdated. */
+  boolean applyReduction(Reduction reduction) {
+    if (reduction.epochId() != epochId || reduction.sequence() <= reducedVersion) {
+      return false;
+    }
+    reducedVersion = reduction.sequence();
+    UnitTotals previous = groupTotals[grid.getLocalGroup()];
+    UnitTotals group = reduction.group();
+    if (group != null
+        && (previous == null || !Arrays.equals(previous.aggregates(), group.aggregates()))) {
+      groupTotals[grid.getLocalGroup()] = group;
+      groupVersion++;
+    }
+    if (reduction.global() != null) {
+      setGlobalTotals(reduction.global());
+    }
+    return true;
+  }
+
+  void setGlobalTotals(UnitTotals totals) {
+    if (!hasConstantTotals) {
+      globalTotals = totals;
+    }
+  }
+
+  /** Constant aggregates do not disturb the regions that have converged. */
+  void setConstantTotals(UnitTotals totals) {
+    globalTotals = totals;
+    hasConstantTotals = true;
+  }
+
+  boolean hasConstantTotals() {
+    return hasConstantTotals;
+  }
+
+  /** Returns the latest aggregates of all units, if this worker has had any. */
+  @Nullable UnitTotals findGlobalTotals() {
+    return globalTotals;
+  }
+
+  /** Returns the latest finite residual of all workers, or 0 if there has been none. */
+  double getResidual() {
+    return finiteResidual;
+  }
+
+  void setResidual(double residual) {
+    finiteResidual = Double.isFinite(residual) ? residual : 0;
+  }
+
+  /** Counts the tasks of all units in this epoch. */
+  long countTasks() {
+    long taskCount = groupTaskCount;
+    for (int group = 0; group < groups.length; group++) {
+      taskCount += group == grid.getLocalGroup() ? 0 : groups[group].getTaskCount();
+    }
+    return taskCount;
+  }
+
+  boolean isAbsent(int slot) {
+    return absentSlots.get(slot);
+  }
+
+  BitSet copyAbsentSlots() {
+    return (BitSet) absentSlots.clone();
+  }
+
+  BitSet copySlowSlots() {
+    return (BitSet) slowSlots.clone();
+  }
+
+  BitSet copyMovedUnits() {
+    return (BitSet) movedUnits.clone();
+  }
+
+  /** Returns the same object until a route changes. */
+  Routes getRoutes() {
+    if (routes == null) {
+      routes = new Routes(grid, grid.combineAvoidedSlots(absentSlots, slowSlots), movedUnits);
+    }
+    return routes;
+  }
+}

@@ -1,0 +1,405 @@
+package io.stagger.worker.fixedpoint;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.stagger.api.graph.GraphBlockCodec;
+import io.stagger.storage.BlockContent;
+import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.worker.dataset.IterationMemory;
+import io.stagger.worker.dataset.StoredGraphMetadata;
+import io.stagger.worker.fixedpoint.unit.Section;
+import io.stagger.worker.fixedpoint.unit.SourceIndex;
+import io.stagger.worker.fixedpoint.unit.Unit;
+import io.stagger.worker.fixedpoint.unit.UnitJob;
+import io.stagger.worker.fixedpoint.unit.ValueCheckpoint;
+import io.stagger.worker.runtime.PartitionLoader;
+import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.stage.StageBlocks;
+import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.StageControl;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
+
+/**
+ * Brings a unit that this worker owns to the point at which it can publish: it opens the block,
+ * restores the values and derives the index of the targets. A standby does nothing but store the
+ * block until the unit moves to it.
+ */
+final class UnitLoader {
+  private final Grid grid;
+  private final UnitJob job;
+  private final StageAssignment assignment;
+  private final StageBlocks blocks;
+  private final StageControl control;
+  private final Map<BlockId, Object> jobCache;
+  private final TaskExecutor executor;
+  private final Links links;
+  private final StatusBoard board;
+  private final UnitTable table;
+  private final SpeedMeter meter;
+  private final Runnable onEvent;
+  private final Map<String, PartitionLoader<double[]>> valueLoaders = new TreeMap<>();
+  private final double memoryBytesPerBlockByte;
+
+  /** The home units share one index and outbox, so that their changes are combined. */
+  private boolean hasStartedHomeIndex;
+
+  private boolean hasHomeIndex;
+  private List<HeldUnit> indexedHomeUnits = List.of();
+
+  UnitLoader(
+      StageContext context,
+      Grid grid,
+      UnitJob job,
+      TaskExecutor executor,
+      Links links,
+      StatusBoard board,
+      UnitTable table,
+      SpeedMeter meter,
+      Runnable onEvent) {
+    this.grid = grid;
+    this.job = job;
+    this.executor = executor;
+    this.links = links;
+    this.board = board;
+    this.table = table;
+    this.meter = meter;
+    this.onEvent = onEvent;
+    assignment = context.getAssignment();
+    blocks = context.getBlocks();
+    control = context;
+    jobCache = context.getJobCache();
+    assignment.getVertexValues().getEntriesList().stream()
+        .collect(Collectors.groupingBy(ManifestEntry::getRole))
+        .forEach((name, entries) ->
+            valueLoaders.put(
+                name,
+                new PartitionLoader<>(
+                    blocks,
+                    jobCache,
+                    executor,
+                    unit -> findEntry(entries, unit).orElseThrow().getBlock(),
+                    double[].class,
+                    block -> block.decodeVerified(GraphBlockCodec::decodeVertexValues))));
+    Manifest dataset = assignment.getSource();
+    StoredGraphMetadata graph = job.getGraph();
+    long blockBytes =
+        dataset.getEntriesList().stream().mapToLong(entry -> entry.getBlock().getLength()).sum();
+    memoryBytesPerBlockByte =
+        (double)
+                Math.max(
+                    dataset.getEstimate().getMemoryBytes(),
+                    IterationMemory.estimateBytes(
+                        graph.getVertexCount(), graph.edgeCount(), 0, graph.weighted()))
+            / (double) Math.max(1, blockBytes);
+  }
+
+  private static Optional<ManifestEntry> findEntry(List<ManifestEntry> entries, int unit) {
+    return entries.stream().filter(entry -> entry.getPartitionsList().contains(unit)).findAny();
+  }
+
+  private BlockRef getBlock(HeldUnit unit) {
+    return assignment.getSource().getEntries(unit.index).getBlock();
+  }
+
+  /** Copies the blocks that this slot lacks, those of its home units first. */
+  void fetchMissingBlocks() {
+    table.listUnits().stream()
+        .filter(unit -> !hasBlock(unit))
+        .sorted(Comparator.comparing(unit -> !table.isHome(unit)))
+        .forEach(unit ->
+            blocks.fetchBlock(
+                getBlock(unit),
+                () -> {
+                  unit.isFetched = true;
+                  onEvent.run();
+                }));
+  }
+
+  boolean hasBlock(HeldUnit unit) {
+    BlockId id = getBlock(unit).getId();
+    return unit.unit != null || unit.isFetched || jobCache.containsKey(id) || blocks.isLocal(id);
+  }
+
+  /** Returns whether {@code unit} fits in memory beside those that are open, owned or expected. */
+  boolean hasMemoryFor(HeldUnit unit, Set<HeldUnit> expectedUnits) {
+    long cost = unit.cost;
+    for (HeldUnit other : table.listUnits()) {
+      cost +=
+          other.unit != null || other.isOwned() || expectedUnits.contains(other) ? other.cost : 0;
+    }
+    return unit.unit != null
+        || (double) cost * memoryBytesPerBlockByte
+            <= (double) grid.getPlacement().getWorker(grid.getLocalSlot()).getMemoryBytes();
+  }
+
+  /** Returns whether the other holder would give {@code unit} the same start values. */
+  static boolean hasSharedStartValues(HeldUnit unit) {
+    return !unit.hasProgress && unit.restorer == null;
+  }
+
+  /** Returns whether a home unit can return without delay. */
+  boolean hasHomeIndex() {
+    return hasHomeIndex;
+  }
+
+  /** Starts one task, and returns whether there was one. */
+  boolean startTask() {
+    // A worker that has joined prepares its home units while their standbys run them.
+    boolean preparesHome = !hasStartedHomeIndex && table.countOwnedUnits() == 0 && hasJoined();
+    List<HeldUnit> homeUnits = new ArrayList<>();
+    boolean areHomeUnitsOpen = true;
+    for (HeldUnit unit : table.listUnits()) {
+      boolean isNeeded = unit.isOwned() || (preparesHome && table.isHome(unit));
+      if (isNeeded && !unit.isBusy && !unit.isRequested && startUnitTask(unit)) {
+        return true;
+      }
+      if (!hasStartedHomeIndex && table.isHome(unit)) {
+        areHomeUnitsOpen &=
+            unit.owner != HeldUnit.Owner.UNDECIDED && (!isNeeded || unit.unit != null);
+        if (isNeeded) {
+          homeUnits.add(unit);
+        }
+      }
+    }
+    if (hasStartedHomeIndex || !areHomeUnitsOpen || (homeUnits.isEmpty() && hasJoined())) {
+      return false;
+    }
+    deriveHomeIndex(homeUnits);
+    return !homeUnits.isEmpty();
+  }
+
+  /** Returns whether this worker has joined, and would index only a part of its home units now. */
+  boolean isPreparing() {
+    return hasJoined()
+        && !hasStartedHomeIndex
+        && table.listUnits().stream().anyMatch(table::isHome);
+  }
+
+  private boolean hasJoined() {
+    return grid.getPlacement().getBindingEpoch(grid.getLocalSlot()) > 0 || table.isExcluded();
+  }
+
+  private boolean startUnitTask(HeldUnit unit) {
+    if (unit.isOwned() && !unit.hasValues && unit.restorer == null) {
+      requestCheckpoint(unit);
+    }
+    if (unit.unit == null) {
+      requestInputs(unit);
+      HeldUnit.Inputs inputs = unit.inputs;
+      if (inputs != null) {
+        openUnit(unit, inputs);
+      }
+      return inputs != null;
+    }
+    Unit opened = unit.unit;
+    Consumer<Unit> restorer = unit.restorer;
+    if (unit.isOwned() && restorer != null) {
+      unit.restorer = null;
+      unit.hasValues = true;
+      unit.hasProgress = true;
+      submitTask(
+          unit,
+          "restore",
+          () -> {
+            restorer.accept(opened);
+            return opened;
+          },
+          (_, _) -> {});
+      return true;
+    }
+    boolean needsOwnIndex =
+        !table.isHome(unit) || (hasStartedHomeIndex && !indexedHomeUnits.contains(unit));
+    if (unit.sourceIndex == null && needsOwnIndex) {
+      submitTask(
+          unit,
+          "index",
+          () -> SourceIndex.derive(job, Section.EXPLICIT, List.of(opened)),
+          (index, _) -> unit.sourceIndex = index);
+      return true;
+    }
+    return false;
+  }
+
+  private <T> void submitTask(
+      HeldUnit unit, String name, Callable<T> task, ObjLongConsumer<T> onResult) {
+    unit.isBusy = true;
+    executor.submitTimedTask(
+        TaskExecutor.Priority.NORMAL,
+        name,
+        task,
+        (result, nanos) -> {
+          unit.isBusy = false;
+          onResult.accept(result, nanos);
+          onEvent.run();
+        });
+  }
+
+  private void requestInputs(HeldUnit unit) {
+    if (unit.hasRequestedInputs || !hasBlock(unit)) {
+      return;
+    }
+    unit.hasRequestedInputs = true;
+    BlockId id = getBlock(unit).getId();
+    switch (jobCache.get(id)) {
+      case BlockContent content when !content.isDamaged() -> requestVertexValues(unit, content);
+      case MemorySegment segment -> requestVertexValues(unit, BlockContent.ofMemory(segment));
+
+      case null, default ->
+          blocks.mapBlock(
+              getBlock(unit),
+              content -> {
+                // The leader learns from the cache that the file would outlive its deletion.
+                jobCache.put(id, content);
+                requestVertexValues(unit, content);
+                onEvent.run();
+              });
+    }
+  }
+
+  private void requestVertexValues(HeldUnit unit, BlockContent edges) {
+    Map<String, double[]> vertexValues = new TreeMap<>();
+    Runnable finishIfComplete =
+        () -> {
+          if (vertexValues.size() == valueLoaders.size()) {
+
+            unit.inputs = new HeldUnit.Inputs(edges, vertexValues);
+          }
+        };
+    finishIfComplete.run();
+    valueLoaders.forEach((name, loader) ->
+        loader.loadPartition(
+            unit.index,
+            values -> {
+              loader.releasePartition(unit.index);
+              vertexValues.put(name, values);
+              finishIfComplete.run();
+              onEvent.run();
+            }));
+  }
+
+  private void openUnit(HeldUnit unit, HeldUnit.Inputs inputs) {
+    record Opened(Unit unit, BlockContent content) {}
+    unit.inputs = null;
+    submitTask(
+        unit,
+        "open",
+        () -> {
+          BlockContent content = inputs.edges();
+          return new Opened(
+              content.decodeVerified(
+                  block -> job.openUnit(unit.index, block, inputs.vertexValues())),
+              content);
+        },
+        (opened, nanos) -> {
+          unit.unit = opened.unit();
+          unit.content = opened.content();
+          meter.recordTask(SpeedMeter.OPEN_CLASS, opened.unit().getDenseWork(), nanos);
+          board.markChanged();
+        });
+  }
+
+  /** A later commit releases the checkpoint of the assignment, so a takeover asks the leader. */
+  private void requestCheckpoint(HeldUnit unit) {
+    if (unit.hasRequestedCheckpoint) {
+      return;
+    }
+    unit.hasRequestedCheckpoint = true;
+    if (links.getEpoch().getId() == 0) {
+      readCheckpoint(unit, assignment.getCheckpoint());
+    } else {
+      control.fetchLastCommit(commit -> {
+        readCheckpoint(unit, requireNonNullElse(commit.checkpoint(), assignment.getCheckpoint()));
+        onEvent.run();
+      });
+    }
+  }
+
+  private void readCheckpoint(HeldUnit unit, Manifest checkpoint) {
+    ManifestEntry entry = findEntry(checkpoint.getEntriesList(), unit.index).orElse(null);
+    if (entry == null) {
+      unit.hasValues = true;
+      return;
+    }
+    int position = entry.getPartitionsList().indexOf(unit.index);
+    blocks.mapBlock(
+        entry.getBlock(),
+        content -> {
+          if (!unit.hasValues && unit.restorer == null) {
+            unit.restorer =
+                opened ->
+                    opened.setValues(
+                        content.decodeVerified(block ->
+                            job.getJob()
+                                .decodeResult(ValueCheckpoint.decodeValues(block, position))
+                                .clone()));
+          }
+          onEvent.run();
+        });
+  }
+
+  private void deriveHomeIndex(List<HeldUnit> units) {
+    hasStartedHomeIndex = true;
+    indexedHomeUnits = units;
+    if (units.isEmpty()) {
+      hasHomeIndex = true;
+      return;
+    }
+    SourceIndex.Builder builder =
+        SourceIndex.builder(
+            job, 2 * grid.getBindingNumber(), units.stream().map(HeldUnit::getUnit).toList());
+    runInParallel(
+        builder.listReadTasks(),
+        () ->
+            runInParallel(
+                builder.listMergeTasks(),
+                () ->
+                    executor.submitTask(
+                        TaskExecutor.Priority.NORMAL,
+                        "index",
+                        builder::build,
+                        index -> {
+                          hasHomeIndex = true;
+                          units.forEach(unit -> unit.sourceIndex = index);
+                          onEvent.run();
+                        })));
+  }
+
+  /** Runs {@code tasks} on all threads, each of which takes the next one when it is free. */
+  private void runInParallel(List<Runnable> tasks, Runnable onFinished) {
+    Queue<Runnable> queue = new ConcurrentLinkedQueue<>(tasks);
+    int[] runningCount = {Math.clamp(tasks.size(), 1, executor.getThreadCount())};
+    for (int count = runningCount[0]; count > 0; count--) {
+      executor.submitTask(
+          TaskExecutor.Priority.NORMAL,
+          "index",
+          () -> {
+            for (Runnable task = queue.poll(); task != null; task = queue.poll()) {
+              task.run();
+            }
+            return queue;
+          },
+          _ -> {
+            if (--runningCount[0] == 0) {
+              onFinished.run();
+            }
+          });
+    }
+  }
+}
