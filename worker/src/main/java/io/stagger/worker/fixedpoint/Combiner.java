@@ -30,7 +30,7 @@ final class Combiner {
 
   /** Runs in a task. Changes of earlier generations are dropped. */
   synchronized List<Parcel> combineParcels(
-      List<Parcel> parcels, long taskGeneration, double residual, boolean isUrgent) {
+      List<Parcel> parcels, long taskGeneration, double residual, Flush.Kind kind) {
     if (relay == null || list == null) {
       relay = factory.get();
       list = relay.listTargets();
@@ -55,9 +55,11 @@ final class Combiner {
       }
     }
     List<Section> sections =
-        !totals.isEmpty()
-            ? relay.combineTotals(totals)
-            : isUrgent ? relay.drainUrgentSections() : relay.drainSections(residual);
+        switch (kind) {
+          case TOTALS -> relay.combineTotals(totals);
+          case URGENT_CHANGES -> relay.drainUrgentSections();
+          case ALL_CHANGES -> relay.drainSections(residual);
+        };
     for (Section section : sections) {
       results.add(new Parcel(section, section.getSource() < 0 ? null : list));
     }

@@ -210,7 +210,10 @@ final class Driver
     if (message.hasClaims()) {
       table.applyClaims(sender, message.getClaims());
     } else if (message.hasFrame()) {
-      links.addToBalance(-1, inboxes.addFrame(message.getFrame(), payload));
+      links.addToBalance(
+          -1,
+          inboxes.addFrame(
+              message.getFrame(), payload, links.getEpoch().getContent() == Epoch.Content.TOTALS));
     } else if (message.hasDirective()) {
       tree.onDirective(message.getDirective());
     } else {

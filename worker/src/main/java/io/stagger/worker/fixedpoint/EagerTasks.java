@@ -84,7 +84,7 @@ final class EagerTasks {
     if (totals == null) {
       return false;
     }
-    boolean isCongested = board.getWorkerStatus(grid.getLocalSlot()).getIsCongested();
+    boolean isCongested = inboxes.isCongested();
     double meanResidual = board.getResidual() / grid.getUnitCount();
     List<Outbox> outboxes = table.listOutboxes();
     long nowNanos = loop.nanoTime();

@@ -250,7 +250,9 @@ final class Exchange {
             forwards,
             epoch.getGeneration(),
             epoch.getContent() == Epoch.Content.CHANGES ? board.getResidual() : 0,
-            false);
+            epoch.getContent() == Epoch.Content.TOTALS
+                ? Flush.Kind.TOTALS
+                : Flush.Kind.ALL_CHANGES);
     return new Plan(lane, flush, frame.build(), 0);
   }
 
@@ -333,7 +335,14 @@ final class Exchange {
         plans.add(
             new Plan(
                 lane,
-                new Flush(lane.sentLists, outlets, lane.units, laneForwards, generation, 0, true),
+                new Flush(
+                    lane.sentLists,
+                    outlets,
+                    lane.units,
+                    laneForwards,
+                    generation,
+                    0,
+                    Flush.Kind.URGENT_CHANGES),
                 Frame.getDefaultInstance(),
                 lane.pendingChange)));
     return startFlushes(plans);
@@ -370,7 +379,7 @@ final class Exchange {
   /** Relayed sections always go on, or two congested relays would wait for each other. */
   private boolean isAccepting(Lane lane) {
     return !board.getWorkerStatus(lane.peer).getIsCongested()
-        || (hasQueuedChanges(lane) && board.getWorkerStatus(grid.getLocalSlot()).getIsCongested());
+        || (hasQueuedChanges(lane) && inboxes.isCongested());
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -422,7 +431,7 @@ final class Exchange {
             forwards,
             links.getEpoch().getGeneration(),
             board.getResidual(),
-            false);
+            Flush.Kind.ALL_CHANGES);
     lane.flushNanos = loop.nanoTime();
     lane.flushResidual = board.getResidual();
     return new Plan(
@@ -467,7 +476,7 @@ final class Exchange {
       links.send(lane.peer, Message.newBuilder().setHasLists(true), result.lists(), null);
     }
     boolean isCounted = plan.frame().getCoveragesCount() > 0;
-    boolean hasAllChanges = !isCounted && !plan.flush().isUrgent();
+    boolean hasAllChanges = !isCounted && plan.flush().kind() == Flush.Kind.ALL_CHANGES;
     if (hasAllChanges && job.getMode() == ExchangeMode.CHANGES) {
       lane.withheldChange = sumPendingChanges(table.listOutboxes(), plan.flush().units());
       for (Flush.Forward forward : plan.flush().forwards()) {
@@ -484,7 +493,7 @@ final class Exchange {
       certificateBytes += remoteBytes;
     } else {
       exchangeBytes += remoteBytes;
-      lane.frameBytes = plan.flush().isUrgent() ? lane.frameBytes : payload.remaining();
+      lane.frameBytes = hasAllChanges ? payload.remaining() : lane.frameBytes;
     }
     Message.Builder message = Message.newBuilder().setFrame(plan.frame());
     links.addToBalance(1, isCounted ? 0 : result.change());

@@ -24,7 +24,15 @@ record Flush(
     List<Forward> forwards,
     long generation,
     double residual,
-    boolean isUrgent) {
+    Kind kind) {
+  /** What a flush takes from the combiners. */
+  enum Kind {
+    /** Nothing: the frame has only totals, which are combined without state. */
+    TOTALS,
+    URGENT_CHANGES,
+    ALL_CHANGES
+  }
+
   /** Parcels of other workers for one unit. */
   record Forward(List<Parcel> parcels, @Nullable Combiner combiner) {}
 
@@ -47,7 +55,7 @@ record Flush(
       for (Parcel parcel :
           combiner == null
               ? forward.parcels()
-              : combiner.combineParcels(forward.parcels(), generation, residual, isUrgent)) {
+              : combiner.combineParcels(forward.parcels(), generation, residual, kind)) {
         sections.add(parcel.section());
         if (needsList(parcel.section())) {
           lists.add(requireNonNull(parcel.list()));

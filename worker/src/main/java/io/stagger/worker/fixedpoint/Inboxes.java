@@ -65,11 +65,15 @@ final class Inboxes {
   }
 
   /** Returns the change of the sections, or 0 if they belong to the counted exchange. */
-  double addFrame(Frame frame, ByteBuffer payload) {
+  double addFrame(Frame frame, ByteBuffer payload, boolean expectsTotals) {
     boolean isCounted = frame.getCoveragesCount() > 0;
     double change = 0;
     if (payload.hasRemaining()) {
       for (Section section : Section.decodeFrame(payload)) {
+        if (section.isTotals() != (isCounted && expectsTotals)) {
+          throw new IllegalStateException(
+              "a frame mixes totals and changes for unit " + section.getUnit());
+        }
         getInbox(section.getUnit()).addSection(section, isCounted);
         change += isCounted ? 0 : section.getChange();
       }

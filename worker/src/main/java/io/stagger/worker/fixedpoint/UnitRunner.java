@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes each owned unit through the {@linkplain HeldUnit.Phase phases} of the current epoch. */
 final class UnitRunner {
+  /** A barrier may put off new aggregates, and changes that are not urgent, for this many steps. */
+  private static final int MAX_SPARSE_STEPS = 8;
+
   /** The events that concern other parts of the worker. */
   interface Listener {
     void onEvent();
@@ -73,6 +76,16 @@ final class UnitRunner {
   private final List<SnapshotWriter.FrozenUnit> frozenUnits = new ArrayList<>();
   private @Nullable UnitTotals publishedTotals;
   private boolean awaitsCertificate;
+
+  /** Whether a dense task has run since the last exchange of all changes. */
+  private boolean hasDenseChanges;
+
+  /**
+   * The global residual at that exchange, beside which the changes that it left were negligible.
+   */
+  private double flushResidual;
+
+  private int urgentExchangeCount;
 
   UnitRunner(
       StageContext context,
@@ -167,13 +180,7 @@ final class UnitRunner {
     Report.Builder report = reports.remove(kind);
     Epoch epoch = links.getEpoch();
     if (kind == Report.Kind.PUBLISHED) {
-      exchange.queueCountedBatch(
-          epoch.getContent() == Epoch.Content.TOTALS
-              ? Outlet.listOutlets(
-                  totalsOutboxes, outbox -> (units, _) -> outbox.listSections(units))
-              : table.listOutlets(),
-          report.getUnitCount(),
-          report.getToken());
+      exchange.queueCountedBatch(takeOutlets(epoch), report.getUnitCount(), report.getToken());
       writer.queueUnits(epoch, List.copyOf(frozenUnits), report.getToken());
       totalsOutboxes.clear();
       frozenUnits.clear();
@@ -187,6 +194,24 @@ final class UnitRunner {
           unit, totals.toBuilder().setResidual(totals.getResidual() + sumUnsentChanges()).build());
     }
     tree.sendReport(epoch, report.setKind(kind));
+  }
+
+  /** After a barrier's step of sparse tasks, a scan of the whole outboxes would find little. */
+  private List<Outlet> takeOutlets(Epoch epoch) {
+    if (epoch.getContent() == Epoch.Content.TOTALS) {
+      return Outlet.listOutlets(totalsOutboxes, outbox -> (units, _) -> outbox.listSections(units));
+    }
+    if (epoch.getContent() == Epoch.Content.CHANGES
+        && job.getMode() == ExchangeMode.CHANGES
+        && !hasDenseChanges
+        && 2 * board.getResidual() > flushResidual
+        && ++urgentExchangeCount < MAX_SPARSE_STEPS) {
+      return table.listUrgentOutlets();
+    }
+    hasDenseChanges = false;
+    flushResidual = board.getResidual();
+    urgentExchangeCount = 0;
+    return table.listOutlets();
   }
 
   private void addToReport(Report.Kind kind, HeldUnit unit, UnitTotals totals, long token) {
@@ -304,11 +329,12 @@ final class UnitRunner {
     UnitTotals knownTotals = requireNonNull(isExact ? publishedTotals : board.findGlobalTotals());
     boolean isConstant = board.hasConstantTotals();
     boolean needsDenseTask =
-        !Arrays.equals(unit.usedAggregates, knownTotals.aggregates())
-            || board.getWorkerStatus(grid.getLocalSlot()).getIsCongested();
+        inboxes.isCongested()
+            || (!Arrays.equals(unit.usedAggregates, knownTotals.aggregates())
+                && (isConstant || snapshot != null || unit.sparseTaskCount >= MAX_SPARSE_STEPS));
     // With any other residual, the unit decides whether a sparse task is enough.
     double residual = needsDenseTask ? 0 : board.getResidual();
-    unit.usedAggregates = knownTotals.aggregates();
+
     Inbox inbox = inboxes.getInbox(unit.index);
     unit.residual += inbox.getPendingChange();
     table.listOutboxes().forEach(local -> unit.residual += local.getPendingChange(unit.index));
@@ -338,7 +364,17 @@ final class UnitRunner {
               needsBackup ? Backups.encodeValues(job, opened.copyValues()) : null;
           return new TaskResult(totals, work, opened.getPendingChange(), null, backup, reduction);
         },
-        (result, nanos) -> recordTask(unit, result, nanos, isExact, onReduction));
+        (result, nanos) -> {
+          if (isExact || result.work() >= opened.getDenseWork()) {
+            meter.recordTask(SpeedMeter.DENSE_CLASS, result.work(), nanos);
+            unit.usedAggregates = knownTotals.aggregates();
+            unit.sparseTaskCount = 0;
+            hasDenseChanges = true;
+          } else {
+            unit.sparseTaskCount++;
+          }
+          recordTask(unit, result, isExact, onReduction);
+        });
   }
 
   /** A job with a fixed round count starts again from a checkpoint, and takes nothing over. */
@@ -351,14 +387,11 @@ final class UnitRunner {
   private void recordTask(
       HeldUnit unit,
       TaskResult result,
-      long nanos,
       boolean isExact,
       Consumer<StatusBoard.Reduction> onReduction) {
     long denseWork = unit.getUnit().getDenseWork();
     double workShare = Math.min(1, (double) result.work() / (double) denseWork);
-    if (workShare > 0.5) {
-      meter.recordTask(SpeedMeter.DENSE_CLASS, result.work(), nanos);
-    }
+
     unit.work += workShare;
     unit.taskCount++;
     unit.totals = result.totals();
