@@ -244,6 +244,8 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     Path parent = disks.getPath().resolve("data");
     awaitEnd(submitExport("data/out", true, "first"));
     String exportId = submitExport("data/out", true, "second");
+    // If host 3 published before host 1, its crash would come too late to interrupt the export.
+    cluster.listWorkers().get(3).getProcess().setSlowdown(20);
     simulator.runUntil(
         () -> contentOf(mountHost(1).resolve("data/out/job.json").toFile()).contains("second"),
         Duration.ofSeconds(5));
@@ -470,6 +472,8 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   void aCancelledExportLeavesAWholeOutputWhileAMachineCannotRevert() throws IOException {
     String exportId = overwriteUntilCheckpoint();
     cluster.listWorkers().get(3).losePower();
+    // If host 0 published last, it could complete the export without the hosts that crash.
+    cluster.listWorkers().get(1).getProcess().setSlowdown(20);
     simulator.runUntil(() -> countNewOutputs() == 3, Duration.ofSeconds(5));
     Files.createFile(mountHost(0).resolve("out/report.csv"));
 
