@@ -145,11 +145,7 @@ final class Accumulator {
       SectionCodec codec = SectionCodec.getThreadInstance();
       int count = takeFlaggedEntries(list, codec);
       sections.add(encodeSection(list, SectionCodec.URGENT_CHANGES, count, codec));
-      int start = layout.getStart(list);
-      for (int entry = 0; entry < count; entry++) {
-        values[start + codec.getPositions()[entry]] = codec.getValues()[entry];
-        norms[list] += Math.abs(codec.getValues()[entry]);
-      }
+      norms[list] += keepRemainders(layout.getStart(list), count, codec);
     }
   }
 
@@ -179,28 +175,37 @@ final class Accumulator {
     int[] positions = codec.getPositions();
     double[] entries = codec.getValues();
     int count = 0;
+    double norm = 0;
     for (int position = 0; position < length; position++) {
       double change = values[start + position];
       positions[count] = position;
       entries[count] = change;
-      count += (int) (Double.doubleToRawLongBits(threshold - Math.abs(change)) >>> 63);
+      long sendMask = Double.doubleToRawLongBits(threshold - Math.abs(change)) >> 63;
+      count -= (int) sendMask;
+      norm += Double.longBitsToDouble(Double.doubleToRawLongBits(Math.abs(change)) & ~sendMask);
     }
     if (count > MIN_DENSE_SHARE * length && !isExplicit(list)) {
       codec.listDensePositions(length);
       System.arraycopy(values, start, entries, 0, length);
-      sections.add(encodeSection(list, SectionCodec.CHANGES, length, codec));
-      System.arraycopy(entries, 0, values, start, length);
-    } else if (count > 0) {
+      count = length;
+      norm = 0;
+    }
+    if (count > 0) {
       sections.add(encodeSection(list, SectionCodec.CHANGES, count, codec));
-      for (int entry = 0; entry < count; entry++) {
-        values[start + positions[entry]] = entries[entry];
-      }
     }
+    norms[list] = norm + keepRemainders(start, count, codec);
+  }
+
+  /** Stores the remainders that {@code codec} has after an encoding, and returns their norm. */
+  private double keepRemainders(int start, int count, SectionCodec codec) {
+    int[] positions = codec.getPositions();
+    double[] remainders = codec.getValues();
     double norm = 0;
-    for (int position = start; position < start + length; position++) {
-      norm += Math.abs(values[position]);
+    for (int entry = 0; entry < count; entry++) {
+      values[start + positions[entry]] = remainders[entry];
+      norm += Math.abs(remainders[entry]);
     }
-    norms[list] = norm;
+    return norm;
   }
 
   private boolean isExplicit(int list) {

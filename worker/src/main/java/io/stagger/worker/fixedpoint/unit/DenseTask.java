@@ -24,10 +24,11 @@ final class DenseTask {
   /** By vertex: the unpublished change of its contribution. */
   private final double[] contributionChanges;
 
-  /** By vertex: the magnitude of its change in all sweeps, and in the last one. */
+  /** By vertex: the magnitude of its change in all sweeps. */
   private final double[] activities;
 
-  private final double[] lastChanges;
+  /** The values before the last sweep. */
+  private final double[] previousValues;
 
   private double firstChange;
   private double totalActivity;
@@ -46,7 +47,7 @@ final class DenseTask {
     tile = state.createBuffer();
     contributionChanges = Scratch.getDoubles(0, block.getVertexCount());
     activities = Scratch.getDoubles(1, block.getVertexCount());
-    lastChanges = Scratch.getDoubles(2, block.getVertexCount());
+    previousValues = Scratch.getDoubles(2, block.getVertexCount());
   }
 
   /** Returns the change of the first sweep, which is about the residual before it. */
@@ -75,7 +76,7 @@ final class DenseTask {
     }
     for (int from = 0; from < values.length; from = tile.endVertex) {
       tile.loadTile(from);
-      System.arraycopy(values, from, lastChanges, from, tile.endVertex - from);
+      System.arraycopy(values, from, previousValues, from, tile.endVertex - from);
       lastChange += state.sweepTile(tile, onInvalid);
       totalActivity += subtractCopies(from, tile.endVertex);
     }
@@ -87,7 +88,6 @@ final class DenseTask {
     double sum = 0;
     for (int vertex = from; vertex < to; vertex++) {
       contributionChanges[vertex] = contributions[vertex] - contributionChanges[vertex];
-      lastChanges[vertex] = Math.abs(values[vertex] - lastChanges[vertex]);
       activities[vertex] = Math.abs(values[vertex] - activities[vertex]);
       sum += activities[vertex];
     }
@@ -107,11 +107,13 @@ final class DenseTask {
     SlowSubgraph subgraph = new SlowSubgraph(job.getJob(), program, edges);
     for (int index = 0; index < edges.vertices().getCount(); index++) {
       int vertex = edges.vertices().getVertex(index);
-      tile.includeVertex(vertex);
-      double residual = state.computeUpdate(tile, vertex) - state.getValues()[vertex];
-      subgraph.initializeVertex(index, residual, contributionChanges[vertex]);
+      double previousContribution = program.map(vertex, previousValues[vertex]);
+      subgraph.addSweepChanges(
+          index,
+          state.getContributions()[vertex] - previousContribution,
+          contributionChanges[vertex]);
       contributionChanges[vertex] = 0;
-      lastChange -= lastChanges[vertex];
+      lastChange -= Math.abs(state.getValues()[vertex] - previousValues[vertex]);
     }
     return subgraph;
   }

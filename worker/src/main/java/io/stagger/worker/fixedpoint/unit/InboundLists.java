@@ -10,9 +10,6 @@ final class InboundLists {
   private final int unit;
   private final Map<Integer, TargetList> lists = new ConcurrentHashMap<>();
 
-  /** Filled on first use, so a standby keeps only the encoded lists. */
-  private final Map<Integer, int[]> decodedLists = new ConcurrentHashMap<>();
-
   InboundLists(int unit) {
     this.unit = unit;
   }
@@ -44,25 +41,11 @@ final class InboundLists {
     if (source == Section.EXPLICIT) {
       return null;
     }
-    int[] targets = decodedLists.get(source);
-    if (targets != null) {
-      return targets;
-    }
     TargetList list = lists.get(source);
     if (list == null) {
       throw new IllegalStateException(
           "unit %d has no target list for source %d".formatted(unit, source));
     }
-    return getTargets(list);
-  }
-
-  int[] getTargets(TargetList list) {
-    return list.getSource() == Section.EXPLICIT
-        ? list.decodeTargets()
-        : decodedLists.computeIfAbsent(list.getSource(), _ -> list.decodeTargets());
-  }
-
-  void releaseDecodedLists() {
-    decodedLists.clear();
+    return list.getTargets();
   }
 }

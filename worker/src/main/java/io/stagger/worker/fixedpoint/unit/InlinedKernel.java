@@ -50,21 +50,6 @@ final class InlinedKernel extends Kernel {
     return change;
   }
 
-  @Override
-  double computeUpdate(
-      EdgeBuffer tile,
-      VertexProgram program,
-      int vertex,
-      double value,
-      double inbound,
-      double[] contributions) {
-    int row = vertex - tile.firstVertex;
-    double near =
-        combineLongRow(
-            tile, tile.nearOffsets[row], tile.nearOffsets[row + 1], vertex, contributions);
-    return program.update(vertex, value, job.combine(near, inbound));
-  }
-
   /**
    * The last one to three edges take no branch: the index of a missing one has all bits set, and so
    * selects the identity.

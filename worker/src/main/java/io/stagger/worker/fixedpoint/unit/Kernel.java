@@ -74,15 +74,6 @@ abstract class Kernel {
       double[] nextContributions,
       @Nullable Runnable onInvalid);
 
-  /** Returns the update of one vertex of the loaded tile. */
-  abstract double computeUpdate(
-      EdgeBuffer tile,
-      VertexProgram program,
-      int vertex,
-      double value,
-      double inbound,
-      double[] contributions);
-
   abstract void mapValues(VertexProgram program, double[] values, double[] contributions);
 
   /**

@@ -94,7 +94,7 @@ final class SectionCodec {
   Section encodeSection(TargetList list, int kind, int count, double inputError) {
     int[] addresses = positions;
     if (list.getSource() == Section.EXPLICIT) {
-      int[] targets = list.decodeTargets();
+      int[] targets = list.getTargets();
       addresses = new int[count];
       for (int entry = 0; entry < count; entry++) {
         addresses[entry] = targets[positions[entry]];

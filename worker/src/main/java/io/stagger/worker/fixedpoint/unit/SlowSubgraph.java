@@ -61,13 +61,19 @@ final class SlowSubgraph {
     return sum;
   }
 
-  /** Sets a slow vertex's residual, and takes over the unpublished change of its contribution. */
-  void initializeVertex(int index, double residual, double contributionChange) {
-    changes[index] = residual;
+  /**
+   * Takes over two changes of a slow vertex's contribution. Its far rows lack the change of the
+   * whole dense task. The last sweep had already passed the slow vertices up to itself, so they
+   * lack that sweep's change. What they lack from other vertices is left to the next sweep.
+   */
+  void addSweepChanges(int index, double lastSweepChange, double taskChange) {
     for (int edge = edges.offsets()[index]; edge < edges.offsets()[index + 1]; edge++) {
-      if (edges.targets()[edge] >= activities.length) {
-        changes[edges.targets()[edge]] += applyWeight(contributionChange, edge);
+      int target = edges.targets()[edge];
+      if (target >= activities.length) {
+        changes[target] += applyWeight(taskChange, edge);
         hasUnpublishedRows = true;
+      } else if (target <= index) {
+        changes[target] += applyWeight(lastSweepChange, edge);
       }
     }
   }

@@ -3,12 +3,16 @@ package io.stagger.worker.fixedpoint.unit;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ascending local indexes of the vertices of one unit to which one source has edges. Its bytes
  * are varints: the count, then the gaps.
  */
 public final class TargetList extends Payload {
+  /** Null until it is used, so that a sender or a standby keeps only the encoding. */
+  private volatile int @Nullable [] decodedTargets;
+
   private TargetList(int unit, int source, byte[] bytes) {
     super(unit, source, bytes);
   }
@@ -35,6 +39,16 @@ public final class TargetList extends Payload {
 
   public boolean isEmpty() {
     return getTargetCount() == 0;
+  }
+
+  /** Returns the local indexes, which the caller must not modify. */
+  int[] getTargets() {
+    int[] targets = decodedTargets;
+    if (targets == null) {
+      targets = decodeTargets();
+      decodedTargets = targets;
+    }
+    return targets;
   }
 
   int[] decodeTargets() {

@@ -252,7 +252,7 @@ public final class Unit {
   }
 
   private int[] getLocalTargets(Outbox outbox) {
-    return lists.getTargets(outbox.getIndex().listTargets(getIndex()));
+    return outbox.getIndex().listTargets(getIndex()).getTargets();
   }
 
   /** Takes the urgent changes, and pushes the residuals of the slow vertices. */
@@ -433,7 +433,6 @@ public final class Unit {
     state = null;
     nextValues = null;
     resetChange(remainingChange);
-    lists.releaseDecodedLists();
   }
 
   /** Applies the queued sections, and encodes all that a move sends. */

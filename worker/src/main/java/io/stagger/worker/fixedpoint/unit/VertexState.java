@@ -66,12 +66,6 @@ final class VertexState {
         tile, program, inbound, values, contributions, values, contributions, onInvalid);
   }
 
-  /** Returns the update of one vertex of the loaded {@code tile}. */
-  double computeUpdate(EdgeBuffer tile, int vertex) {
-    return kernel.computeUpdate(
-        tile, program, vertex, values[vertex], inbound[vertex], contributions);
-  }
-
   /** Runs one Gauss-Seidel sweep, and returns its change. */
   double sweepVertices() {
     return sweepTiles(values, contributions);
