@@ -96,20 +96,22 @@ public interface FixedPointJob {
   }
 
   /**
-   * Returns whether every update shrinks the error by a constant factor, and {@link #measureChange}
-   * is the absolute difference. Later rounds then repair small errors, so the runtime quantizes
-   * contributions if the tolerance is positive. It discards an update that quantization has made
-   * {@link #isValidValue invalid}, and then stops quantizing. Snapshots are always exact.
+   * Returns whether every update shrinks the error by a constant factor. It has no effect: only the
+   * changes of a {@linkplain #isLinear linear} job are quantized.
    */
   default boolean isContraction() {
     return false;
   }
 
   /**
-   * Returns whether the job is a contraction that solves a linear system: {@code map} and {@link
-   * #applyWeight} multiply, {@link #combine} adds, and {@code update} adds a term that depends on
-   * no value. The runtime then accelerates it if the tolerance is positive, and discards each
-   * predicted value that is not {@link #isValidValue valid}.
+   * Returns whether the job solves a linear system, and every update shrinks its error by a
+   * constant factor: {@code map} and {@link #applyWeight} multiply, {@link #combine} adds, {@code
+   * update} adds a term that depends on no value, and {@link #measureChange} is the absolute
+   * difference.
+   *
+   * <p>If the tolerance is positive, the runtime then sends changes in one byte each, and no worker
+   * waits for another. It discards an update that this has made {@linkplain #isValidValue invalid},
+   * and continues with exact rounds. The residual of a snapshot includes all errors of encodings.
    */
   default boolean isLinear() {
     return false;

@@ -294,7 +294,7 @@ final class UnitRunner {
   private void applyTotals(HeldUnit unit) {
     Unit opened = unit.getUnit();
     Inbox.Counted counted = inboxes.takeCounted(unit.index);
-    double[] aggregates = requireNonNull(publishedTotals).aggregates();
+    UnitTotals published = requireNonNull(publishedTotals);
     submitTask(
         unit,
         "residual",
@@ -302,7 +302,7 @@ final class UnitRunner {
         () -> {
           List<Section> sections =
               counted.parcels().stream().map(parcel -> parcel.unpackFor(opened)).toList();
-          UnitTotals totals = opened.applyTotals(sections, aggregates);
+          UnitTotals totals = opened.applyTotals(sections, published);
           return new TaskResult(totals, opened.getLastWork(), totals.residual(), null, null, null);
         },
         (result, nanos) -> {

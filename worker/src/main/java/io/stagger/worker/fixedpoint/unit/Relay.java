@@ -95,20 +95,18 @@ public final class Relay {
     Arrays.fill(combined, job.getIdentity());
     List<Section> sections = new ArrayList<>();
     SectionCodec codec = SectionCodec.getThreadInstance();
-    boolean isCompact = false;
-    double error = 0;
+    List<Rounding> inputs = new ArrayList<>();
     for (Section section : totals.stream().sorted(Section.COMBINATION_ORDER).toList()) {
       if (!hasSource(section.getSource())) {
         sections.add(section);
       } else {
-        isCompact |= section.isCompact();
-        error += section.getError();
+        inputs.add(section.getRounding());
         int count = codec.decodeEntries(section, getPositionMap(section));
         job.getKernel()
             .scatterValues(codec.getValues(), 0, codec.getPositions(), 0, count, combined, 0);
       }
     }
-    TotalsOutbox.encodeTotals(job, combined, targets, isCompact, error, sections);
+    TotalsOutbox.encodeTotals(job, combined, targets, Rounding.combineInputs(inputs), sections);
     return sections;
   }
 

@@ -27,16 +27,11 @@ public final class Section extends Payload {
   }
 
   public boolean isTotals() {
-    return isCompact() || SectionCodec.readKind(getBytes()) == SectionCodec.TOTALS;
+    return SectionCodec.isTotals(SectionCodec.readKind(getBytes()));
   }
 
-  boolean isCompact() {
-    return SectionCodec.readKind(getBytes()) == SectionCodec.COMPACT_TOTALS;
-  }
-
-  /** Returns a bound on the L1 error that the encodings of these totals have caused. */
-  double getError() {
-    return isCompact() ? SectionCodec.readNorm(getBytes()) : 0;
+  Rounding getRounding() {
+    return SectionCodec.readRounding(getBytes());
   }
 
   /** Returns whether the section has changes of slow vertices, which a sparse task takes. */

@@ -7,10 +7,12 @@ import org.jspecify.annotations.Nullable;
  * One thread's buffer for the entries of a section, with their encoding.
  *
  * <p>A section starts with a byte for its kind and its position encoding, the upper 16 bits of its
- * float64 norm, and a varint for its entry count. The positions follow: nothing if the section is
- * dense, a bitmap up to the last entry, or varint gaps. Minima and totals are float64. Changes come
- * in blocks of 16: a byte for the block's binary exponent below the norm's, then int8 mantissas.
- * Compact totals have {@link FloatFormat#COMPACT} values, and their norm bounds their L1 error.
+ * float64 norm, a varint for the rounding depth of totals, and one for its entry count. The
+ * positions follow: nothing if the section is dense, a bitmap up to the last entry, or varint gaps.
+ *
+ * <p>Minima and totals are float64. Compact totals have {@link FloatFormat#COMPACT} values, and
+ * their norm bounds their L1 error. Changes come in blocks of 16: a byte for the block's binary
+ * exponent below the norm's, then int8 mantissas.
  */
 final class SectionCodec {
   static final int CHANGES = 0;
@@ -61,6 +63,21 @@ final class SectionCodec {
     return kind == CHANGES || kind == URGENT_CHANGES;
   }
 
+  static boolean isTotals(int kind) {
+    return kind == TOTALS || kind == COMPACT_TOTALS;
+  }
+
+  static Rounding readRounding(byte[] section) {
+    int kind = readKind(section);
+    if (!isTotals(kind)) {
+      throw new IllegalArgumentException("a section has kind %d, expected totals".formatted(kind));
+    }
+    ByteCursor cursor = new ByteCursor(section);
+    cursor.skipBytes(FIXED_HEADER_BYTES);
+    boolean isCompact = kind == COMPACT_TOTALS;
+    return new Rounding(cursor.readVarint(), isCompact ? readNorm(section) : 0, isCompact);
+  }
+
   static double readNorm(byte[] section) {
     return Double.longBitsToDouble((section[1] & 0xFFL) << 56 | (section[2] & 0xFFL) << 48);
   }
@@ -87,11 +104,15 @@ final class SectionCodec {
    * replaced by their rounding remainders.
    */
   Section encodeSection(TargetList list, int kind, int count) {
-    return encodeSection(list, kind, count, 0);
+    return encodeSection(list, kind, count, new Rounding(0, 0, false));
   }
 
-  /** {@code inputError} bounds the L1 error that compact totals already have. */
-  Section encodeSection(TargetList list, int kind, int count, double inputError) {
+  /** Encodes the first {@code count} entries as totals that already have {@code rounding}. */
+  Section encodeTotals(TargetList list, int count, Rounding rounding) {
+    return encodeSection(list, rounding.isCompact() ? COMPACT_TOTALS : TOTALS, count, rounding);
+  }
+
+  private Section encodeSection(TargetList list, int kind, int count, Rounding rounding) {
     int[] addresses = positions;
     if (list.getSource() == Section.EXPLICIT) {
       int[] targets = list.getTargets();
@@ -103,7 +124,7 @@ final class SectionCodec {
     int span = addresses[count - 1] + 1;
     int encoding = span == count ? DENSE : span / Byte.SIZE < count ? BITMAP : GAPS;
     int valueBytes = isQuantized(kind) ? 2 : Double.BYTES;
-    int maxBytes = Math.multiplyExact(count + 2, ByteCursor.MAX_VARINT_BYTES + valueBytes);
+    int maxBytes = Math.multiplyExact(count + 3, ByteCursor.MAX_VARINT_BYTES + valueBytes);
     if (bytes.length < maxBytes) {
       bytes = new byte[maxBytes];
     }
@@ -111,6 +132,9 @@ final class SectionCodec {
     bytes[0] = (byte) (kind << 2 | encoding);
     writeNorm(bytes, Double.doubleToRawLongBits(isQuantized(kind) ? sumMagnitudes(count) : count));
     output.skipBytes(FIXED_HEADER_BYTES);
+    if (isTotals(kind)) {
+      output.writeVarint(rounding.depth());
+    }
     output.writeVarint(count);
     if (encoding == BITMAP) {
       writeBitmap(addresses, count, output.skipBytes(Math.ceilDiv(span, Byte.SIZE)));
@@ -120,7 +144,7 @@ final class SectionCodec {
     int end =
         isQuantized(kind)
             ? writeChanges(count, output.getOffset())
-            : writeValues(kind, count, output.getOffset(), inputError);
+            : writeValues(kind, count, output.getOffset(), rounding.error());
     return new Section(list.getUnit(), list.getSource(), Arrays.copyOf(bytes, end));
   }
 
@@ -200,6 +224,9 @@ final class SectionCodec {
     byte[] input = section.getBytes();
     ByteCursor cursor = new ByteCursor(input);
     cursor.skipBytes(FIXED_HEADER_BYTES);
+    if (isTotals(readKind(input))) {
+      int _ = cursor.readVarint();
+    }
     int count = cursor.readVarint();
     reserveEntries(count);
     readPositions(input[0] & 3, cursor, count, positionMap);

@@ -16,7 +16,7 @@ public final class TotalsOutbox {
   private final SourceIndex index;
   private final NavigableMap<Integer, UnitRows> rowsByUnit = new ConcurrentSkipListMap<>();
 
-  private record UnitRows(SourceIndex.Rows layout, double[] values, FloatFormat format) {}
+  private record UnitRows(SourceIndex.Rows layout, double[] values, Rounding rounding) {}
 
   TotalsOutbox(UnitJob job, SourceIndex index) {
     this.job = job;
@@ -24,15 +24,15 @@ public final class TotalsOutbox {
   }
 
   /** Replaces any earlier rows of {@code unit}, so that a repeated task counts once. */
-  void setRows(int unit, double[] values, FloatFormat format) {
-    rowsByUnit.put(unit, new UnitRows(index.getRows(unit), values, format));
+  void setRows(int unit, double[] values, Rounding rounding) {
+    rowsByUnit.put(unit, new UnitRows(index.getRows(unit), values, rounding));
   }
 
   /** Returns the totals of the published units for {@code destinationUnits}, unless empty. */
   public List<Section> listSections(int[] destinationUnits) {
     List<UnitRows> published = List.copyOf(rowsByUnit.values());
     List<Section> sections = new ArrayList<>();
-    boolean isCompact = published.stream().allMatch(rows -> rows.format == FloatFormat.COMPACT);
+    Rounding rounding = Rounding.combineInputs(published.stream().map(UnitRows::rounding).toList());
     double[] totals = new double[0];
     for (int unit : destinationUnits) {
       int stripe = index.findStripe(unit);
@@ -46,7 +46,7 @@ public final class TotalsOutbox {
       for (UnitRows rows : published) {
         combineRows(rows, stripe, start, length, totals);
       }
-      encodeTotals(job, totals, index.listTargets(unit), isCompact, 0, sections);
+      encodeTotals(job, totals, index.listTargets(unit), rounding, sections);
     }
     return sections;
   }
@@ -63,12 +63,7 @@ public final class TotalsOutbox {
 
   /** Adds a section of those {@code totals} of a list that are not the identity, if any. */
   static void encodeTotals(
-      UnitJob job,
-      double[] totals,
-      TargetList list,
-      boolean isCompact,
-      double inputError,
-      List<Section> sections) {
+      UnitJob job, double[] totals, TargetList list, Rounding rounding, List<Section> sections) {
     int length = list.getTargetCount();
     SectionCodec codec = SectionCodec.getThreadInstance();
     codec.reserveEntries(length);
@@ -82,9 +77,8 @@ public final class TotalsOutbox {
       count += Double.doubleToRawLongBits(totals[position]) == identityBits ? 0 : 1;
     }
     // Even if all inputs have cancelled out, their error must reach the certificate.
-    if (count > 0 || inputError != 0) {
-      int kind = isCompact ? SectionCodec.COMPACT_TOTALS : SectionCodec.TOTALS;
-      sections.add(codec.encodeSection(list, kind, Math.max(1, count), inputError));
+    if (count > 0 || rounding.error() != 0) {
+      sections.add(codec.encodeTotals(list, Math.max(1, count), rounding));
     }
   }
 }

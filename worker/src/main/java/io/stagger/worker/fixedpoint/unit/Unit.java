@@ -34,7 +34,7 @@ public final class Unit {
   /** A slow vertex is pushed at this multiple of the mean residual for its size. */
   private static final double MIN_PUSH_RATIO = 2;
 
-  private static final int STATE_HEADER_BYTES = 17;
+  private static final int STATE_HEADER_BYTES = 13;
 
   private final UnitJob job;
   private final GraphBlock block;
@@ -61,7 +61,6 @@ public final class Unit {
   /** The part of {@link #remainingChange} that is not in {@link #slowSubgraph}. */
   private double sweepChange;
 
-  private int depth;
   private long lastWork;
 
   /** Estimates the change of the next sweep, apart from what is queued. */
@@ -174,7 +173,7 @@ public final class Unit {
 
   private UnitTotals createTotals(double residual) {
     lastAggregates = program.aggregate(getValues());
-    return new UnitTotals(residual, lastAggregates, depth);
+    return new UnitTotals(residual, lastAggregates, 0);
   }
 
   /** Forgets the slow vertices, whose residuals hold only since the last dense task. */
@@ -230,7 +229,7 @@ public final class Unit {
     double localChange =
         localOutboxes.stream().mapToDouble(local -> local.getPendingChange(getIndex())).sum();
     if (residual != 0 && lastAggregates != null && !needsDenseTask(localChange, residual)) {
-      return new UnitTotals(getPendingChange() + localChange, lastAggregates, depth);
+      return new UnitTotals(getPendingChange() + localChange, lastAggregates, 0);
     }
     VertexState vertices = getState();
     combineSections(inbox.takeSections());
@@ -358,9 +357,9 @@ public final class Unit {
     int farDepth =
         vertices.combineFarRows(
             (firstRow, rowValues, count) -> System.arraycopy(rowValues, 0, rows, firstRow, count));
-    depth = Math.max(farDepth, vertices.computeNearDepth());
     lastWork = getDenseWork() / PASSES_PER_TASK;
-    outbox.setRows(getIndex(), rows, selectFormat());
+    outbox.setRows(
+        getIndex(), rows, new Rounding(farDepth, 0, selectFormat() == FloatFormat.COMPACT));
     hasPublishedTotals = true;
     return createTotals(0);
   }
@@ -370,20 +369,22 @@ public final class Unit {
    * values that {@link #publishTotals} published.
    *
    * @param totals sections that cover every unit of the graph exactly once
-   * @param aggregates the reduction of what {@link #publishTotals} returned for all units
+   * @param published the reduction of what {@link #publishTotals} returned for all units
    */
-  public UnitTotals applyTotals(List<Section> totals, double[] aggregates) {
+  public UnitTotals applyTotals(List<Section> totals, UnitTotals published) {
     VertexState vertices = getState();
     vertices.clearInbound();
     combineSections(totals.stream().sorted(Section.COMBINATION_ORDER).toList());
-    program.setAggregates(aggregates);
+    program.setAggregates(published.aggregates());
     double[] updated = new double[getVertexCount()];
     double residual = vertices.computeNextValues(updated);
     nextValues = job.getJob().getFixedRoundCount() > 0 ? updated : null;
     resetChange(residual);
     lastWork = getDenseWork() / PASSES_PER_TASK;
+    Rounding far = Rounding.combineInputs(totals.stream().map(Section::getRounding).toList());
+    int depth = Math.max(Math.max(far.depth(), vertices.computeNearDepth()) + 1, published.depth());
     // Only a linear job has compact totals, and its update passes their error on unchanged.
-    return createTotals(residual + totals.stream().mapToDouble(Section::getError).sum());
+    return new UnitTotals(residual + far.error(), program.aggregate(getValues()), depth);
   }
 
   /**
@@ -444,7 +445,6 @@ public final class Unit {
     byte[] output = new byte[Math.addExact(STATE_HEADER_BYTES + columnBytes, columnBytes)];
     ByteBuffer.wrap(output)
         .putDouble(remainingChange)
-        .putInt(depth)
         .putInt(denseTaskCount)
         .put((byte) (hasPublishedTotals ? 1 : 0));
     format.writeValues(getValues(), count, output, STATE_HEADER_BYTES);
@@ -458,7 +458,6 @@ public final class Unit {
     encoded.duplicate().get(input);
     ByteBuffer header = ByteBuffer.wrap(input);
     remainingChange = header.getDouble();
-    depth = header.getInt();
     denseTaskCount = header.getInt();
     hasPublishedTotals = header.get() != 0;
     FloatFormat format = selectFormat();

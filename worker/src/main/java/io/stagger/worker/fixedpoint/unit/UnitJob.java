@@ -172,19 +172,12 @@ public final class UnitJob {
     return new UnitTotals(
         left.residual() + right.residual(),
         job.reduceLocal(left.aggregates(), right.aggregates()),
-        Math.max(left.depth(), right.depth()));
+        Math.max(left.depth(), right.depth()) + 1);
   }
 
-  /**
-   * Returns the job's bound for the totals of all units.
-   *
-   * <p>A unit gives a vertex at most one near and one far row, and the job one array of aggregates.
-   * In any tree over n terms, a term passes through fewer than n operations. The depth of a row
-   * plus the unit count therefore bounds every route, with one more operation for the near row.
-   */
+  /** Returns the job's bound for the totals of all units. */
   public Certificate computeCertificate(UnitTotals totals) {
     return job.reduceGlobal(
-        new RoundTotals(
-            totals.residual(), totals.aggregates(), totals.depth() + graph.getUnitCount() + 1));
+        new RoundTotals(totals.residual(), totals.aggregates(), totals.depth()));
   }
 }

@@ -5,6 +5,7 @@ package io.stagger.worker.fixedpoint.unit;
  *
  * @param residual the exact residual of a global round, or a task's estimate of it
  * @param aggregates the reduction of the programs' aggregates
- * @param depth the most calls of {@code combine} that a contribution passes through in one row
+ * @param depth the most calls of {@code combine} or {@code reduceLocal} that a term has passed
+ *     through
  */
 public record UnitTotals(double residual, double[] aggregates, int depth) {}

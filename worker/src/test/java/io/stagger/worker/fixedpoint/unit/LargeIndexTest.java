@@ -74,13 +74,26 @@ class LargeIndexTest {
   }
 
   @Test
-  void certificateCountsOneRoundingForEachUnit() {
+  void depthCoversEveryCombinationOnTheRouteOfAHub() {
     UnitJob job = createJob(new PageRank(), Map.of());
+    long[] hubEdges = LongStream.generate(() -> MIDDLE_VERTEX).limit(100_000).toArray();
+    Unit first = openUnit(job, 0, hubEdges);
+    Unit middle = openUnit(job, MIDDLE_UNIT);
+    SourceIndex index = SourceIndex.derive(job, 0, List.of(first, middle));
+    TotalsOutbox outbox = index.createTotalsOutbox();
+    UnitTotals published =
+        job.reduceTotals(first.publishTotals(outbox), middle.publishTotals(outbox));
+    Relay relay = new Relay(job, 1, MIDDLE_UNIT, List.of(index.listTargets(MIDDLE_UNIT)));
+    middle.addTargetList(relay.listTargets());
 
-    double errorBound =
-        job.computeCertificate(new UnitTotals(0, new double[] {1, 0, 1}, 0)).errorBound();
+    List<Section> totals = relay.combineTotals(outbox.listSections(new int[] {MIDDLE_UNIT}));
+    int depth = middle.applyTotals(totals, published).depth();
 
-    assertThat(errorBound).isBetween(3 * UNIT_COUNT * 0x1p-53 / 0.15, 1e-10);
+    // The first edge passes through its chunk, all chunks, the outbox, the relay and the unit.
+    int routeLength = Kernel.CHUNK_EDGES + hubEdges.length / Kernel.CHUNK_EDGES + 1 + 2 + 1 + 2;
+    assertThat(depth).isBetween(routeLength, routeLength + 2);
+    assertThat(middle.applyTotals(totals, new UnitTotals(0, published.aggregates(), 5000)).depth())
+        .isEqualTo(5000);
   }
 
   @Test

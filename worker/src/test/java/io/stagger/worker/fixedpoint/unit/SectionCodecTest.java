@@ -24,7 +24,11 @@ class SectionCodecTest {
     System.arraycopy(positions, 0, codec.getPositions(), 0, positions.length);
     System.arraycopy(values, 0, codec.getValues(), 0, values.length);
     TargetList list = TargetList.encodeTargets(70_000, source, TARGETS, 0, LIST_LENGTH, 0);
-    Section section = codec.encodeSection(list, kind, positions.length);
+    Section section =
+        SectionCodec.isTotals(kind)
+            ? codec.encodeTotals(
+                list, positions.length, new Rounding(300, 0, kind == SectionCodec.COMPACT_TOTALS))
+            : codec.encodeSection(list, kind, positions.length);
     return Section.decodeFrame(Section.encodeFrame(List.of(section))).getFirst();
   }
 
@@ -86,7 +90,7 @@ class SectionCodecTest {
 
     int count = codec.decodeEntries(section, null);
 
-    assertThat(section.isTotals()).isTrue();
+    assertThat(section.getRounding()).isEqualTo(new Rounding(300, 0, false));
     assertThat(Arrays.copyOf(codec.getValues(), count)).isEqualTo(totals);
   }
 
@@ -105,7 +109,7 @@ class SectionCodecTest {
           IntStream.range(0, count)
               .mapToDouble(i -> Math.abs(codec.getValues()[i] - totals[i]))
               .sum();
-      assertThat(section.getError()).isBetween(error, 1.07 * error);
+      assertThat(section.getRounding().error()).isBetween(error, 1.07 * error);
       assertThat(error).isLessThanOrEqualTo(0x1p-29 * Arrays.stream(totals).map(Math::abs).sum());
     }
   }

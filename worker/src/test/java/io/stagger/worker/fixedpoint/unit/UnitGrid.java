@@ -132,13 +132,12 @@ final class UnitGrid {
     delayedSections.clear();
     units.forEach(Unit::clearSections);
     List<TotalsOutbox> totals = indexes.stream().map(SourceIndex::createTotalsOutbox).toList();
-    double[] aggregates =
-        runOnAllUnits(unit -> unit.publishTotals(totals.get(findSender(unit)))).aggregates();
+    UnitTotals published = runOnAllUnits(unit -> unit.publishTotals(totals.get(findSender(unit))));
     return runOnAllUnits(unit -> {
       List<Section> sections = new ArrayList<>();
       totals.forEach(outbox -> sections.addAll(outbox.listSections(new int[] {unit.getIndex()})));
       List<Section> combined = relays.get(unit.getIndex()).combineTotals(shuffle(sections));
-      return unit.applyTotals(shuffle(transmit(combined)), aggregates);
+      return unit.applyTotals(shuffle(transmit(combined)), published);
     });
   }
 
