@@ -19,7 +19,7 @@ Times are thread CPU time on a 2.1 GHz Xeon under a load of 25 to 55 on 32 cores
 | Accumulators | float64 | One class serves changes and minima, and a job's values may have any scale. |
 | Changes | One byte each in blocks of 16, dense, with a bitmap or with gaps | A change below a quarter of the mean residual of an edge stays with the remainders. |
 | Totals | Kept by unit, and combined in unit order when they are sent | A job with tolerance 0 needs equal rounding in every round. A repeated task also counts once. |
-| First totals, and moves before them | Five bytes a value | Exact totals were 0.8 of about 1.9 bytes an edge. The measured error travels with each section, and is added to the residual. |
+| First totals, and moves before them | Five bytes a value | On four workers, that is 19 MB of totals and not 30, beside 81 MB of changes. The measured error travels with each section, and is added to the residual. |
 | Rounding depth | Each section of totals carries it | The unit count is a valid bound too, but raised the least tolerance from 4e-12 to 6e-11 at 12,800 units. |
 | Jobs that are neither linear nor monotone | Rounds of totals | A combined contribution cannot be withdrawn. `isContraction` lost its effect. |
 
