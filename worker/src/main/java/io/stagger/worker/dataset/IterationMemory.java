@@ -7,23 +7,29 @@ package io.stagger.worker.dataset;
 public final class IterationMemory {
   /**
    * On the owner: a value, its inbound sum and its frozen copy, up to two contributions, and one
-   * value of the program. On the standby: a value, and one value of the program.
+   * value of the program. On the standby: a value.
    */
-  private static final int HEAP_BYTES_PER_VERTEX = 8 * (6 + 2);
+  private static final int HEAP_BYTES_PER_VERTEX = 8 * (6 + 1);
 
   /**
-   * The sender has a position, an accumulator, a total and an encoded target: 22 bytes. The two
-   * relays have a position and an encoded target each, and one accumulator: 19. The owner has a
-   * target, a queued total and a change, and both holders an encoded target: 16.
+   * The sender has a position, an accumulator, a total and an encoded target: 21 bytes. The owner
+   * has a target and a queued total, and both holders an encoded target: 15. Rows with a common
+   * target share most of that.
    */
-  private static final int HEAP_BYTES_PER_FAR_ROW = 22 + 19 + 16;
+  private static final int HEAP_BYTES_PER_FAR_ROW = 21 + 15;
+
+  /** The two relays have a position and an encoded target each, and one has an accumulator. */
+  private static final int RELAY_BYTES_PER_FAR_ROW = 19;
+
+  /** Fewer workers form one group, which has no relays. */
+  private static final int MIN_RELAYING_WORKER_COUNT = 32;
 
   /** A near offset. Sweeps read neither out-degrees nor ids. */
   private static final int MAPPED_BYTES_PER_VERTEX = 4;
 
   private IterationMemory() {}
 
-  /** Returns the bytes of heap and page cache. */
+  /** Returns the bytes of heap and page cache, without those of relays. */
   public static long estimateBytes(
       long vertexCount, long edgeCount, long farRowCount, boolean weighted) {
     // A near edge takes 2 bytes and a far one 4. Far rows have about two edges on average.
@@ -37,5 +43,10 @@ public final class IterationMemory {
   /** Returns the part of {@link #estimateBytes} that is on the heap. */
   public static long estimateHeapBytes(long vertexCount, long farRowCount) {
     return vertexCount * HEAP_BYTES_PER_VERTEX + farRowCount * HEAP_BYTES_PER_FAR_ROW;
+  }
+
+  /** Returns the heap that {@code workerCount} workers need in addition, for their relays. */
+  public static long estimateRelayBytes(long farRowCount, int workerCount) {
+    return workerCount < MIN_RELAYING_WORKER_COUNT ? 0 : farRowCount * RELAY_BYTES_PER_FAR_ROW;
   }
 }

@@ -184,14 +184,17 @@ public final class GraphImportStage extends PipelineStage {
   private ResourceEstimate estimateIteration(Map<String, Double> metrics) {
     long vertexCount = getCount(metrics, "vertexCount");
     long farRowCount = getCount(metrics, "farRowCount");
+    long relayBytes =
+        IterationMemory.estimateRelayBytes(farRowCount, context.getAssignment().getMembersCount());
     return ResourceEstimate.newBuilder()
-        .setMemoryBytes(IterationMemory.estimateHeapBytes(vertexCount, farRowCount))
+        .setMemoryBytes(relayBytes + IterationMemory.estimateHeapBytes(vertexCount, farRowCount))
         .setPreferredMemoryBytes(
-            IterationMemory.estimateBytes(
-                vertexCount,
-                getCount(metrics, "edgeCount"),
-                farRowCount,
-                parseOptions().weighted()))
+            relayBytes
+                + IterationMemory.estimateBytes(
+                    vertexCount,
+                    getCount(metrics, "edgeCount"),
+                    farRowCount,
+                    parseOptions().weighted()))
         .build();
   }
 

@@ -1,0 +1,26 @@
+package io.stagger.worker.dataset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class IterationMemoryTest {
+  @Test
+  void aWebGraphOn250WorkersTakesLessThanAGibibyteFor64MillionEdges() {
+    long edgeCount = 128_000_000_000L;
+    long farRowCount = edgeCount * 11 / 100;
+
+    long byteCount =
+        IterationMemory.estimateBytes(5_000_000_000L, edgeCount, farRowCount, false)
+            + IterationMemory.estimateRelayBytes(farRowCount, 250);
+
+    // A block alone has more than 2 bytes an edge, and the vertex state as much again.
+    assertThat(byteCount).isBetween(4 * edgeCount, (edgeCount / 64_000_000) << 30);
+  }
+
+  @Test
+  void onlySeveralGroupsNeedRelays() {
+    assertThat(IterationMemory.estimateRelayBytes(1000, 31)).isZero();
+    assertThat(IterationMemory.estimateRelayBytes(1000, 32)).isPositive();
+  }
+}
