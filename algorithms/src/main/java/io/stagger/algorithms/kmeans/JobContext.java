@@ -19,6 +19,8 @@ final class JobContext {
   /** Bounds log2 of a squared distance over the largest squared coordinate: 4 x 2^14 terms. */
   private static final int DISTANCE_HEADROOM_BITS = 17;
 
+  private static final int MIN_FLOAT16_EXPONENT = -24;
+
   final KMeansSettings settings;
   final PointDataset dataset;
   final RowSample sample;
@@ -69,7 +71,13 @@ final class JobContext {
     float scale =
         Math.scalb(1f, Math.min(Float.MAX_EXPONENT, SCALED_MAX_EXPONENT - range.maxExponent()));
     estimator = new DistanceEstimator(dataset.dimensionCount(), scale);
-    clusterFormat = new ExactSumFormat(dataset.dimensionCount(), pointRange, dataset.pointCount());
+    // The range of float16 values includes 13 low bits that only their float32 form has.
+    ExponentRange sumRange =
+        dataset.isFloat16() && settings.metric() == Metric.EUCLIDEAN
+            ? new ExponentRange(
+                Math.max(pointRange.minExponent(), MIN_FLOAT16_EXPONENT), pointRange.maxExponent())
+            : pointRange;
+    clusterFormat = new ExactSumFormat(dataset.dimensionCount(), sumRange, dataset.pointCount());
     budget = budgetFactory.apply(MemoryEstimate.computeModelBytes(shape, clusterFormat));
     search = createSearchContext(settings.clusterCount());
     seedingSearch = createSearchContext(settings.clusterCount());

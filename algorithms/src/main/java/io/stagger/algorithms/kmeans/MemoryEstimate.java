@@ -35,17 +35,20 @@ final class MemoryEstimate {
     // Beside the models, the initial centroids are an array and may be an attachment.
     int modelBytes = (RETAINED_MODEL_COUNT + 2) * Float.BYTES;
     int indexBytes = SearchContext.MAX_INDEX_COUNT * (shape.hasRemainders() ? 2 : 1);
+    int prefixBytes = SearchContext.MAX_INDEX_COUNT * shape.getPrefixLength();
     // The two indexes share all steps but the newest and the oldest.
     int stepBytes = NetDrifts.MAX_STEP_COUNT + 1;
     return runtimeBytes
         + valueCount * (modelBytes + indexBytes + stepBytes)
-        + (long) shape.centroidCount() * BYTES_PER_CLUSTER;
+        + (long) shape.centroidCount() * (prefixBytes + BYTES_PER_CLUSTER);
   }
 
-  /** Counts a group and its encoding in float32, and the selection of the centroids. */
+  /**
+   * Counts a group, its prefixes and its encoding in float32, and the selection of the centroids.
+   */
   static long computeBytesPerThread(SearchShape shape) {
     return FIXED_BYTES_PER_THREAD
         + 32L * shape.centroidCount()
-        + 2L * GroupScreen.MAX_GROUP_ROW_COUNT * shape.dimensionCount() * Float.BYTES;
+        + 3L * GroupScreen.MAX_GROUP_ROW_COUNT * shape.dimensionCount() * Float.BYTES;
   }
 }

@@ -19,12 +19,13 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Bounds of wide groups, as they age and move between workers with other origins and kernels. */
 class GroupBoundsTest {
-  /** The counts give groups of 32, 64, 128 and 256 rows. */
-  private static final int[] CENTROID_COUNTS = {301, 2051, 4099, 8195};
+  /** The counts give groups of 32, 64 and 128 rows. */
+  private static final int[] CENTROID_COUNTS = {301, 2051, 4099};
 
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("kmeans.seedCount", 24));
@@ -35,16 +36,46 @@ class GroupBoundsTest {
   void matchesReferenceWhileBoundsMoveBetweenWorkers(int seed) {
     Random random = new Random(17L * seed);
     Distribution distribution = List.of(Distribution.values()).get(seed % 8);
-    int dimensionCount = random.nextInt(7, seed % 3 == 0 ? 70 : 20);
+    int dimensionCount = random.nextInt(7, seed % 5 == 0 ? 70 : 20);
     float[][] points = sampleRows(distribution, random.nextInt(1, 1400), dimensionCount, random);
-    float[][] model =
-        sampleRows(distribution, CENTROID_COUNTS[(seed + seed / 8) % 4], dimensionCount, random);
+    float[][] model = sampleRows(distribution, CENTROID_COUNTS[seed % 3], dimensionCount, random);
+
+    assertLabelsMatch(points, model, 12, random);
+  }
+
+  @Test
+  void matchesReferenceWithTheWidestGroups() {
+    Random random = new Random(3);
+    float[][] points = sampleRows(Distribution.GAUSSIAN, 300, 8, random);
+
+    assertLabelsMatch(points, sampleRows(Distribution.GAUSSIAN, 100_003, 8, random), 5, random);
+  }
+
+  /** Few dimensions have most of the variance, so prefixes are multiplied first. */
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceWithPrefixes(Distribution distribution) {
+    Random random = new Random(distribution.name().hashCode());
+    int dimensionCount = random.nextInt(192, 210);
+    float[][] rows = sampleRows(distribution, 4400, dimensionCount, random);
+    for (float[] row : rows) {
+      for (int index = 0; index < dimensionCount; index++) {
+        row[index] *= index % 7 == 0 ? 1 : 0.125f;
+      }
+    }
+
+    assertLabelsMatch(Arrays.copyOf(rows, 150), Arrays.copyOfRange(rows, 140, 4400), 6, random);
+  }
+
+  private static void assertLabelsMatch(
+      float[][] points, float[][] initial, int roundCount, Random random) {
+    float[][] model = initial;
     List<Worker> workers =
         List.of(new Worker(points, model, false), new Worker(points, model, true));
     int owner = 0;
     PartitionSearch search = workers.get(owner).createSearch();
 
-    for (int round = 0; round < 12; round++) {
+    for (int round = 0; round < roundCount; round++) {
       if (random.nextInt(3) == 0) {
         owner ^= 1;
         search = workers.get(owner).takeOver(search);
@@ -93,6 +124,26 @@ class GroupBoundsTest {
     double share = search.updateLabels(2, KMeansFixture.createCentroids(model), Pruning.SORTED);
 
     assertThat(share).isLessThan(0.2);
+  }
+
+  @Test
+  void evictsPanelsToKeepBounds() {
+    Random random = new Random(4);
+    float[][] points = sampleRows(Distribution.GAUSSIAN, 640, 50, random);
+    var centroids =
+        KMeansFixture.createCentroids(sampleRows(Distribution.GAUSSIAN, 1000, 50, random));
+    // The panels of this multiplier take 143,360 bytes, and the bounds 54,481.
+    var context =
+        new SearchContext(
+            1000,
+            new DistanceEstimator(50, 1),
+            Multiplier.createFloat(50),
+            new CacheBudget(150_000, 0));
+    PartitionSearch search = new PartitionSearch(wrapRows(points), context);
+    search.updateLabels(0, centroids, Pruning.OFF);
+    search.updateLabels(0, centroids, Pruning.UNSORTED);
+
+    assertThat(search.updateLabels(0, centroids, Pruning.UNSORTED)).isLessThan(0.2);
   }
 
   private static PartitionSearch searchUntilSorted(

@@ -30,6 +30,7 @@ class KMeansExactnessTest {
     "TOPICS, 4000, 128, 200",
     "TOPICS, 4000, 65, 257",
     "TOPICS, 1200, 768, 50",
+    "EMBEDDINGS, 2000, 96, 80",
     "TOPICS, 6000, 3, 600",
     "UNSTRUCTURED, 8000, 37, 64",
     "DUPLICATES, 4000, 50, 150",
@@ -99,6 +100,21 @@ class KMeansExactnessTest {
     Arrays.setAll(initial, _ -> points[random.nextInt(200)]);
 
     assertMatchesReference(new KMeansFixture(points), createParameters(initial, 8), random);
+  }
+
+  @Test
+  void matchesReferenceOnFloat16ValuesOfEveryExponent() {
+    Random random = new Random(16);
+    float[][] points = new float[1500][3];
+    for (float[] point : points) {
+      for (int index = 0; index < point.length; index++) {
+        int maxBits = random.nextInt(9) == 0 ? 0x7c00 : 9;
+        point[index] = Float.float16ToFloat((short) (random.nextInt(maxBits) | (index << 15)));
+      }
+    }
+
+    assertMatchesReference(
+        new KMeansFixture(points), createParameters(Arrays.copyOf(points, 90), 8), random);
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Points in memory, and the forms in which jobs take them. */
 record KMeansFixture(float[][] points) {
@@ -34,7 +35,14 @@ record KMeansFixture(float[][] points) {
         points[0].length,
         Arrays.stream(points)
             .map(point -> ExponentRange.of(point, 0, point.length))
-            .reduce(ExponentRange.EMPTY, ExponentRange::union));
+            .reduce(ExponentRange.EMPTY, ExponentRange::union),
+        Arrays.stream(points).allMatch(KMeansFixture::isFloat16));
+  }
+
+  private static boolean isFloat16(float[] point) {
+    return IntStream.range(0, point.length)
+        .allMatch(
+            index -> Float.float16ToFloat(Float.floatToFloat16(point[index])) == point[index]);
   }
 
   List<PointPartition> splitPoints(int rowsPerPartition) {

@@ -69,7 +69,11 @@ record LayoutAssembler(String location, List<String> fileNames, ReadOptions opti
     }
     Manifest.Builder manifest =
         PointLayout.createManifest(
-            new PointDataset(pointCount, reference.getDimensionCount(), range),
+            new PointDataset(
+                pointCount,
+                reference.getDimensionCount(),
+                range,
+                ordered.stream().allMatch(ImportedPartition::getIsFloat16)),
             idSigns,
             ordered.stream().map(ImportedPartition::getRowCount).toList(),
             ordered.stream().map(ImportedPartition::getBlock).toList())

@@ -50,7 +50,8 @@ public final class PointLayout {
         new PointDataset(
             firstRows[firstRows.length - 1],
             metadata.getDimensionCount(),
-            new ExponentRange(metadata.getMinExponent(), metadata.getMaxExponent()));
+            new ExponentRange(metadata.getMinExponent(), metadata.getMaxExponent()),
+            metadata.getIsFloat16());
   }
 
   public static PointLayout of(Manifest manifest) {
@@ -70,6 +71,7 @@ public final class PointLayout {
             .setDimensionCount(dataset.dimensionCount())
             .setMinExponent(dataset.exponentRange().minExponent())
             .setMaxExponent(dataset.exponentRange().maxExponent())
+            .setIsFloat16(dataset.isFloat16())
             .addAllRowCounts(rowCounts)
             .setHasUnsignedIds(idSigns == IdSigns.UNSIGNED)
             .build();

@@ -5,6 +5,7 @@ import io.stagger.api.graph.VertexIds;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
 import io.stagger.api.points.PointPartition;
+import io.stagger.api.points.ValueType;
 import io.stagger.formats.IdSigns;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.SplitQuotes;
@@ -100,6 +101,7 @@ final class RunReader implements AutoCloseable {
             .setMinExponent(exponentRange.minExponent())
             .setMaxExponent(exponentRange.maxExponent())
             .setEncodedIdBytes(PointBlock.parse(rows.block()).getEncodedIds().byteSize())
+            .setIsFloat16(PointBlock.parse(rows.block()).getValueType() != ValueType.FLOAT32)
             .setIdSigns(idSigns.name());
     nextRunRow += rows.rowCount();
     return Optional.of(new Partition(description.build(), rows.block()));

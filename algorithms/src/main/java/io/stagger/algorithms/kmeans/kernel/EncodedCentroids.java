@@ -43,11 +43,15 @@ public final class EncodedCentroids {
   final float[] squaredNorms;
 
   final float roundingMargin;
-  private final int dimensionCount;
+
+  /** Their squared norms are those of the whole centroids. */
+  final @Nullable EncodedCentroids prefixes;
+
+  private final @Nullable Projection projection;
 
   public EncodedCentroids(
       boolean[] isDuplicate, int dimensionCount, Multiplier multiplier, boolean hasRemainders) {
-    this(isDuplicate, dimensionCount, multiplier, hasRemainders, null);
+    this(isDuplicate, dimensionCount, multiplier, hasRemainders, null, null);
   }
 
   /**
@@ -61,11 +65,22 @@ public final class EncodedCentroids {
       int dimensionCount,
       Multiplier multiplier,
       boolean hasRemainders,
+      @Nullable Projection projection,
       @Nullable EncodedCentroids retired) {
     this.multiplier = multiplier;
     this.isDuplicate = isDuplicate;
-    this.dimensionCount = dimensionCount;
     this.hasRemainders = hasRemainders;
+    this.projection = projection;
+    prefixes =
+        projection == null
+            ? null
+            : new EncodedCentroids(
+                isDuplicate,
+                projection.length,
+                projection.multiplier,
+                false,
+                null,
+                retired == null ? null : retired.prefixes);
     roundingMargin = PanelEncoder.computeRoundingMargin(dimensionCount);
     rowLength = getRowLength(multiplier.getWordCount());
     capacity = isDuplicate.length;
@@ -94,16 +109,20 @@ public final class EncodedCentroids {
 
   /** Encodes a range of the row-major {@code values}. Threads may encode different ranges. */
   public void encodeRange(float[] values, int fromIndex, int toIndex, PanelEncoder encoder) {
-    Panel panel = new Panel(multiplier, hasRemainders);
+    Panel panel = new Panel(multiplier, hasRemainders, projection);
     for (int first = fromIndex; first < toIndex; first += WIDTH) {
-      for (int column = 0; column < WIDTH; column++) {
-        encoder.setColumn(column, values, Math.min(first + column, toIndex - 1) * dimensionCount);
-      }
+      encoder.setColumns(values, first, toIndex - first);
       encoder.encodePanel(multiplier, true, panel);
       for (int column = 0; column < Math.min(WIDTH, toIndex - first); column++) {
         copyColumn(panel, column, first + column);
       }
     }
+  }
+
+  /** Returns |c|^2 less the error of its scores, which {@link VectorScores} derives. */
+  float computeBase(int centroid, float maxNorm, float maxResidual) {
+    return squaredNorms[centroid]
+        - 2 * (maxResidual * norms[centroid] + maxNorm * residuals[centroid]);
   }
 
   private void copyColumn(Panel panel, int column, int centroid) {
@@ -118,5 +137,9 @@ public final class EncodedCentroids {
     factors[centroid] = -2 * panel.scales[column];
     norms[centroid] = norm;
     residuals[centroid] = panel.residuals[column];
+    if (prefixes != null && panel.prefix != null) {
+      prefixes.copyColumn(panel.prefix, column, centroid);
+      prefixes.squaredNorms[centroid] = squaredNorms[centroid];
+    }
   }
 }

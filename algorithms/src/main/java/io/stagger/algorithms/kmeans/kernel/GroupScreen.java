@@ -5,6 +5,7 @@ import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Screens the centroids for a <em>group</em> of panels. They share their bounds, and each batch of
@@ -21,7 +22,6 @@ public final class GroupScreen {
   final int[][] drifts = new int[GroupBounds.SLOT_COUNT][];
 
   float maxNorm;
-  float maxResidual;
 
   private final float[] distanceLimits = new float[MAX_GROUP_ROW_COUNT];
   private final int[] labels = new int[MAX_GROUP_ROW_COUNT + 1];
@@ -30,6 +30,8 @@ public final class GroupScreen {
   private final byte[] isLabel;
 
   private int labelCount;
+  private boolean usesPrefixes;
+  private int survivorCount;
   private Panel[] panels = new Panel[0];
 
   public GroupScreen(int centroidCount, int dimensionCount) {
@@ -52,15 +54,28 @@ public final class GroupScreen {
   public void loadGroup(Panel[] group, Multiplier multiplier) {
     panels = group;
     maxNorm = 0;
-    maxResidual = 0;
+    usesPrefixes = false;
+    survivorCount = 0;
     multiplier.prepareThread();
     for (int index = 0; index < group.length; index++) {
       multiplier.loadPanel(group[index], batches[index].buffer);
       Arrays.fill(batches[index].thresholds, Float.POSITIVE_INFINITY);
       batches[index].candidateCount = 0;
       maxNorm = Math.max(maxNorm, group[index].maxNorm);
-      maxResidual = Math.max(maxResidual, group[index].maxResidual);
     }
+  }
+
+  /** Makes this group multiply prefixes first. Its panels and the centroids must have them. */
+  public void loadPrefixes(Projection projection) {
+    usesPrefixes = true;
+    for (int index = 0; index < panels.length; index++) {
+      projection.multiplier.loadPanel(getPrefix(index), batches[index].prefixBuffer);
+    }
+  }
+
+  /** Returns the number of pairs of a panel and a centroid that their prefixes did not exclude. */
+  public int getSurvivorCount() {
+    return survivorCount;
   }
 
   /** Screens the group's distinct {@link ScoreBatch#labels}, which gives the first thresholds. */
@@ -104,8 +119,7 @@ public final class GroupScreen {
   public void screenRange(EncodedCentroids centroids, int fromCentroid, int toCentroid) {
     int toVector = Math.ceilDiv(toCentroid, LANES);
     Arrays.fill(rows.failureMasks, fromCentroid / LANES, toVector, (1 << LANES) - 1);
-    VectorBounds.listFailures(this, centroids, fromCentroid / LANES, toVector);
-    multiplySelected(centroids, toCentroid - fromCentroid);
+    screenSelected(centroids, fromCentroid / LANES, toVector, toCentroid - fromCentroid);
   }
 
   /** Returns the number of bounds that fail, apart from those of the labels. */
@@ -121,8 +135,7 @@ public final class GroupScreen {
     bounds.prefetchBounds();
     int slot = bounds.chooseSlot(netDrifts);
     int count = findFailures(centroids, netDrifts, bounds, slot);
-    VectorBounds.listFailures(this, centroids, 0, Math.ceilDiv(centroids.capacity, LANES));
-    multiplySelected(centroids, count);
+    screenSelected(centroids, 0, Math.ceilDiv(centroids.capacity, LANES), count);
     VectorBounds.storeGaps(rows, bounds, slot, count);
     for (int index = 0; index < labelCount; index++) {
       bounds.entries[labels[index]] = 0;
@@ -170,21 +183,93 @@ public final class GroupScreen {
     }
   }
 
-  private void multiplySelected(EncodedCentroids centroids, int count) {
-    Multiplier multiplier = centroids.multiplier;
+  private Panel getPrefix(int panelIndex) {
+    return Objects.requireNonNull(panels[panelIndex].prefix);
+  }
+
+  /** Screens the {@code count} centroids in a range of the failure masks. */
+  private void screenSelected(EncodedCentroids centroids, int fromVector, int toVector, int count) {
+    EncodedCentroids first = usesPrefixes ? Objects.requireNonNull(centroids.prefixes) : centroids;
+    float norm = 0;
+    float residual = 0;
+    for (int index = 0; index < panels.length; index++) {
+      Panel panel = usesPrefixes ? getPrefix(index) : panels[index];
+      norm = Math.max(norm, panel.maxNorm);
+      residual = Math.max(residual, panel.maxResidual);
+    }
+    VectorBounds.listFailures(rows, first, norm, residual, fromVector, toVector);
     for (int fromIndex = 0; fromIndex < count; fromIndex += MAX_ROW_COUNT) {
       int rowCount = Math.min(MAX_ROW_COUNT, count - fromIndex);
-      multiplier.loadRows(centroids, rows, fromIndex, rowCount);
-      for (int index = 0; index < panels.length; index++) {
-        ScoreBatch batch = batches[index];
-        multiplier.multiplyRows(
-            centroids, rows, fromIndex, rowCount, batch.buffer, rows.productAddress);
-        long negativeRows =
-            VectorGaps.computeGaps(batch, panels[index], fromIndex, rowCount, index, panels.length);
-        if (negativeRows != 0) {
-          batch.reserveCandidates();
-          VectorScores.addCandidates(batch, panels[index], centroids, fromIndex, negativeRows);
+      first.multiplier.loadRows(first, rows, fromIndex, rowCount);
+      if (usesPrefixes) {
+        screenPrefixes(first, fromIndex, rowCount);
+        screenSurvivors(centroids, fromIndex + rowCount < count ? MAX_ROW_COUNT : 1);
+      } else {
+        for (int index = 0; index < panels.length; index++) {
+          screenPanel(centroids, index, fromIndex, rowCount, index, panels.length);
         }
+      }
+    }
+  }
+
+  /** The loaded rows' gaps cover {@code gapPanelCount} panels, among which this has an index. */
+  private void screenPanel(
+      EncodedCentroids centroids,
+      int panelIndex,
+      int fromIndex,
+      int rowCount,
+      int gapPanelIndex,
+      int gapPanelCount) {
+    ScoreBatch batch = batches[panelIndex];
+    Panel panel = panels[panelIndex];
+    centroids.multiplier.multiplyRows(
+        centroids, rows, fromIndex, rowCount, batch.buffer, rows.productAddress);
+    long negativeRows =
+        VectorGaps.computeGaps(batch, panel, fromIndex, rowCount, gapPanelIndex, gapPanelCount);
+    if (negativeRows != 0) {
+      batch.reserveCandidates();
+      VectorScores.addCandidates(batch, panel, centroids, fromIndex, negativeRows);
+    }
+  }
+
+  private void screenPrefixes(EncodedCentroids prefixes, int fromIndex, int rowCount) {
+    for (int index = 0; index < panels.length; index++) {
+      ScoreBatch batch = batches[index];
+      prefixes.multiplier.multiplyRows(
+          prefixes, rows, fromIndex, rowCount, batch.prefixBuffer, rows.productAddress);
+      long negativeRows =
+          VectorGaps.computePrefixGaps(
+              batch, getPrefix(index), fromIndex, rowCount, index, panels.length);
+      for (long mask = negativeRows; mask != 0; mask &= mask - 1) {
+        batch.survivors[batch.survivorCount++] = fromIndex + Long.numberOfTrailingZeros(mask);
+      }
+    }
+  }
+
+  /** Multiplies the whole vectors of each panel's survivors, while it has {@code minCount}. */
+  private void screenSurvivors(EncodedCentroids centroids, int minCount) {
+    int spareIndex = rows.spareIndex;
+    for (int index = 0; index < panels.length; index++) {
+      ScoreBatch batch = batches[index];
+      Panel panel = panels[index];
+      while (batch.survivorCount >= minCount) {
+        int rowCount = Math.min(MAX_ROW_COUNT, batch.survivorCount);
+        for (int row = 0; row < rowCount; row++) {
+          int centroid = rows.selected[batch.survivors[row]];
+          rows.selected[spareIndex + row] = centroid;
+          rows.factors[spareIndex + row] = centroids.factors[centroid];
+          rows.bases[spareIndex + row] =
+              centroids.computeBase(centroid, panel.maxNorm, panel.maxResidual);
+        }
+        centroids.multiplier.loadRows(centroids, rows, spareIndex, rowCount);
+        screenPanel(centroids, index, spareIndex, rowCount, 0, 1);
+        for (int row = 0; row < rowCount; row++) {
+          int survivor = batch.survivors[row];
+          rows.gapBits[survivor] = Math.min(rows.gapBits[survivor], rows.gapBits[spareIndex + row]);
+        }
+        survivorCount += rowCount;
+        batch.survivorCount -= rowCount;
+        System.arraycopy(batch.survivors, rowCount, batch.survivors, 0, batch.survivorCount);
       }
     }
   }

@@ -29,6 +29,9 @@ public sealed interface Multiplier
     return new VectorFloatMultiplier(dimensionCount);
   }
 
+  /** Returns a multiplier of the same kind for another length of vectors. */
+  Multiplier withDimensionCount(int dimensionCount);
+
   /** Returns the number of words of an encoded vector. */
   int getWordCount();
 

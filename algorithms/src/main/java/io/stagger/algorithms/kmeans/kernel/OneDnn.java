@@ -29,6 +29,7 @@ final class OneDnn {
   private static final int U8 = 6;
   private static final int STRIDED_BATCH = 3;
   private static final int ROW_MAJOR = 2;
+  private static final int ISA_AVX2 = 0x7;
   private static final int ISA_AVX2_VNNI = 0xf;
   private static final int ISA_AVX512_VNNI = 0x67;
   private static final int ISA_AMX = 0xfef;
@@ -154,10 +155,12 @@ final class OneDnn {
     return Linker.nativeLinker().downcallHandle(LIBRARY.findOrThrow(name), descriptor, options);
   }
 
-  /** The system property exists for tests and measurements of the VNNI kernels. */
+  /** The system property lets tests and measurements select the kernels of older CPUs. */
   private static int selectInstructionSet() {
-    int wideIsa = Boolean.getBoolean("stagger.kmeans.withoutAmx") ? ISA_AVX512_VNNI : ISA_AMX;
-    callFunction(SET_MAX_ISA, VectorShapes.LANES == 16 ? wideIsa : ISA_AVX2_VNNI);
+    String limit = System.getProperty("stagger.kmeans.maxIsa", "amx");
+    int wideIsa = limit.equals("amx") ? ISA_AMX : ISA_AVX512_VNNI;
+    int vnniIsa = VectorShapes.LANES == 16 ? wideIsa : ISA_AVX2_VNNI;
+    callFunction(SET_MAX_ISA, limit.equals("avx2") ? ISA_AVX2 : vnniIsa);
     return invokeFunction(GET_ISA);
   }
 

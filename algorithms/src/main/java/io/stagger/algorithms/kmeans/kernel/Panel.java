@@ -39,13 +39,26 @@ public final class Panel {
   /** The encoded difference between the vectors and this panel. Only coarse encodings have one. */
   final @Nullable Panel remainder;
 
+  /** The encoded prefixes of the vectors, if this panel has a {@code projection}. */
+  final @Nullable Panel prefix;
+
+  final @Nullable Projection projection;
+
   public Panel(Multiplier multiplier, boolean hasRemainder) {
-    words = new int[multiplier.getWordCount() * WIDTH];
-    remainder = hasRemainder ? new Panel(multiplier, false) : null;
+    this(multiplier, hasRemainder, null);
   }
 
-  public static long estimateBytes(Multiplier multiplier, boolean hasRemainder) {
-    return (multiplier.getWordCount() + 6L) * Integer.BYTES * WIDTH * (hasRemainder ? 2 : 1);
+  public Panel(Multiplier multiplier, boolean hasRemainder, @Nullable Projection projection) {
+    words = new int[multiplier.getWordCount() * WIDTH];
+    remainder = hasRemainder ? new Panel(multiplier, false) : null;
+    this.projection = projection;
+    prefix = projection == null ? null : new Panel(projection.multiplier, false);
+  }
+
+  public static long estimateBytes(
+      Multiplier multiplier, boolean hasRemainder, @Nullable Projection projection) {
+    return (multiplier.getWordCount() + 6L) * ROW_BYTES * (hasRemainder ? 2 : 1)
+        + (projection == null ? 0 : estimateBytes(projection.multiplier, false, null));
   }
 
   /**
@@ -63,7 +76,7 @@ public final class Panel {
         if (panels[target] == null) {
           panels[target] =
               emptyPanels.isEmpty()
-                  ? new Panel(multiplier, source.remainder != null)
+                  ? new Panel(multiplier, source.remainder != null, source.projection)
                   : emptyPanels.pop();
         }
         source.copyColumn(column, panels[target], newIndexes[index] % WIDTH);
@@ -82,6 +95,9 @@ public final class Panel {
       maxNorm = Math.max(maxNorm, norms[column]);
       maxResidual = Math.max(maxResidual, residuals[column]);
     }
+    if (prefix != null) {
+      prefix.updateMaxima();
+    }
   }
 
   private void copyColumn(int column, Panel target, int targetColumn) {
@@ -95,6 +111,9 @@ public final class Panel {
     target.squaredNorms[targetColumn] = squaredNorms[column];
     if (remainder != null) {
       remainder.copyColumn(column, Objects.requireNonNull(target.remainder), targetColumn);
+    }
+    if (prefix != null) {
+      prefix.copyColumn(column, Objects.requireNonNull(target.prefix), targetColumn);
     }
   }
 }

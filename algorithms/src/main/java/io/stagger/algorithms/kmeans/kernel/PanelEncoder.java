@@ -2,6 +2,8 @@ package io.stagger.algorithms.kmeans.kernel;
 
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Encodes the vectors {@code point * scale - origin}, and bounds their errors. Not thread-safe.
  *
@@ -15,12 +17,15 @@ public final class PanelEncoder {
   /** Added to every norm. Its margin exceeds all errors from underflow. */
   static final float MIN_NORM = 0x1p-50f;
 
+  private static final int BLOCK_DIMENSION_COUNT = 64;
+
   /** Coordinate i of a column is at {@code i * WIDTH + column}. Zeros fill the last words. */
   final float[] coordinates;
 
   private final float roundingMargin;
   private final float scale;
   private final float[] origin;
+  private @Nullable PanelEncoder prefixEncoder;
 
   public PanelEncoder(float scale, float[] origin) {
     this.scale = scale;
@@ -41,12 +46,34 @@ public final class PanelEncoder {
     }
   }
 
+  /**
+   * Loads up to {@code rowCount} consecutive rows, and repeats the last. It fills a few cache lines
+   * at a time so that they stay in L1.
+   */
+  void setColumns(float[] values, int firstRow, int rowCount) {
+    for (int start = 0; start < origin.length; start += BLOCK_DIMENSION_COUNT) {
+      int end = Math.min(origin.length, start + BLOCK_DIMENSION_COUNT);
+      for (int column = 0; column < WIDTH; column++) {
+        int offset = (firstRow + Math.min(column, rowCount - 1)) * origin.length;
+        for (int dimension = start; dimension < end; dimension++) {
+          coordinates[dimension * WIDTH + column] = values[offset + dimension];
+        }
+      }
+    }
+  }
+
   public void encodePanel(Multiplier multiplier, boolean isRow, Panel target) {
     float[] norms = target.norms;
     float[] residuals = target.residuals;
     VectorColumns.centerColumns(coordinates, scale, origin, target.squaredNorms);
     for (int column = 0; column < WIDTH; column++) {
       norms[column] = computeRoot(target.squaredNorms[column]) + MIN_NORM;
+    }
+    if (target.projection != null && target.prefix != null) {
+      if (prefixEncoder == null) {
+        prefixEncoder = new PanelEncoder(1, new float[target.projection.length]);
+      }
+      target.projection.encodePrefix(coordinates, isRow, target, target.prefix, prefixEncoder);
     }
     multiplier.encodeColumns(this, isRow, target);
     for (int column = 0; column < WIDTH; column++) {

@@ -18,6 +18,9 @@ final class RowBatch {
   /** The centroids to multiply. */
   final int[] selected;
 
+  /** One more batch fits from this index on, in this and the following arrays. */
+  final int spareIndex;
+
   // For each selected centroid: its factor, and |c|^2 less the error of its scores.
   final float[] factors;
   final float[] bases;
@@ -46,7 +49,8 @@ final class RowBatch {
   private final MemorySegment memory;
 
   RowBatch(int centroidCount, int dimensionCount) {
-    selected = new int[centroidCount + MAX_ROW_COUNT + WIDTH];
+    spareIndex = centroidCount + MAX_ROW_COUNT + WIDTH;
+    selected = new int[spareIndex + MAX_ROW_COUNT + WIDTH];
     factors = new float[selected.length];
     bases = new float[selected.length];
     gapBits = new int[selected.length];

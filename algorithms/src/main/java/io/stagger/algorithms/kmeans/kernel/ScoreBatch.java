@@ -32,6 +32,12 @@ public final class ScoreBatch {
   final float[] thresholds = new float[WIDTH];
   final RowBatch rows;
   final PanelBuffer buffer;
+  final PanelBuffer prefixBuffer;
+
+  /** The indexes among the selected centroids of those that their prefixes do not exclude. */
+  final int[] survivors = new int[2 * MAX_ROW_COUNT];
+
+  int survivorCount;
 
   private final PanelBuffer remainderBuffer;
   private final int[] candidateRows = new int[MAX_ROW_COUNT + 1];
@@ -40,6 +46,7 @@ public final class ScoreBatch {
     this.rows = rows;
     this.remainderBuffer = remainderBuffer;
     buffer = new PanelBuffer(dimensionCount);
+    prefixBuffer = new PanelBuffer(dimensionCount / 2);
   }
 
   /** Makes room for the candidates among one batch of rows. */

@@ -107,12 +107,16 @@ final class VectorBounds {
     return count - Integer.bitCount(padding);
   }
 
-  /** Selects the failures of a range of vectors. */
+  /** Selects the failures of a range of vectors, for points with these largest values. */
   static void listFailures(
-      GroupScreen screen, EncodedCentroids centroids, int fromVector, int toVector) {
-    RowBatch rows = screen.rows;
-    float doubleResidual = 2 * screen.maxResidual;
-    float doubleNorm = 2 * screen.maxNorm;
+      RowBatch rows,
+      EncodedCentroids centroids,
+      float maxNorm,
+      float maxResidual,
+      int fromVector,
+      int toVector) {
+    float doubleResidual = 2 * maxResidual;
+    float doubleNorm = 2 * maxNorm;
     int count = 0;
     for (int vector = fromVector; vector < toVector; vector++) {
       int first = vector * LANES;
@@ -135,10 +139,7 @@ final class VectorBounds {
       } else {
         for (; mask != 0; mask &= mask - 1) {
           int centroid = first + Integer.numberOfTrailingZeros(mask);
-          float error =
-              doubleResidual * centroids.norms[centroid]
-                  + doubleNorm * centroids.residuals[centroid];
-          rows.bases[count] = centroids.squaredNorms[centroid] - error;
+          rows.bases[count] = centroids.computeBase(centroid, maxNorm, maxResidual);
           rows.factors[count] = centroids.factors[centroid];
           rows.selected[count++] = centroid;
         }

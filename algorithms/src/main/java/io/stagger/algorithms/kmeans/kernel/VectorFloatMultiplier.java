@@ -22,6 +22,11 @@ record VectorFloatMultiplier(int dimensionCount) implements Multiplier {
   private static final int TILE_ROW_COUNT = 4;
 
   @Override
+  public Multiplier withDimensionCount(int count) {
+    return new VectorFloatMultiplier(count);
+  }
+
+  @Override
   public int getWordCount() {
     return dimensionCount;
   }

@@ -36,12 +36,26 @@ final class VectorGaps {
   static long computeGaps(
       ScoreBatch batch, Panel panel, int fromIndex, int rowCount, int panelIndex, int panelCount) {
     long negativeRows =
-        lowerLaneMinima(batch, panel, fromIndex, rowCount, panelIndex == 0, panelCount > 1);
+        lowerLaneMinima(batch, panel, fromIndex, rowCount, panelIndex == 0, panelCount > 1, false);
     if (panelIndex < panelCount - 1) {
       return negativeRows;
     }
     long groupNegativeRows = reduceRows(batch.rows, fromIndex, rowCount);
     return panelCount > 1 ? negativeRows : groupNegativeRows;
+  }
+
+  /**
+   * Is {@link #computeGaps} for the products of prefixes, whose negative rows do not count in
+   * {@link RowBatch#gapBits}. Their gaps in this panel must come from whole products.
+   */
+  static long computePrefixGaps(
+      ScoreBatch batch, Panel prefix, int fromIndex, int rowCount, int panelIndex, int panelCount) {
+    long negativeRows =
+        lowerLaneMinima(batch, prefix, fromIndex, rowCount, panelIndex == 0, true, true);
+    if (panelIndex == panelCount - 1) {
+      reduceRows(batch.rows, fromIndex, rowCount);
+    }
+    return negativeRows;
   }
 
   /** Lowers or sets one vector of minima for each row. Returns 0 unless it {@code testsSigns}. */
@@ -51,7 +65,8 @@ final class VectorGaps {
       int fromIndex,
       int rowCount,
       boolean isFirstPanel,
-      boolean testsSigns) {
+      boolean testsSigns,
+      boolean omitsNegativeRows) {
     float[] factors = batch.rows.factors;
     float[] bases = batch.rows.bases;
     long minimaAddress = batch.rows.minimaAddress & ADDRESS_MASK;
@@ -91,10 +106,13 @@ final class VectorGaps {
                 .reinterpretAsInts()
                 .min(rightScores.sub(rightThresholds).reinterpretAsInts());
         long target = minimaAddress + row * (long) VECTOR_BYTES;
-        if (testsSigns) {
-          negativeRows |= (-minima.lt(0).toLong() >>> (Long.SIZE - 1)) << row;
-        }
-        if (!isFirstPanel || (WIDTH > 2 * LANES && left > 0)) {
+        long isNegative = testsSigns ? -minima.lt(0).toLong() >>> (Long.SIZE - 1) : 0;
+        negativeRows |= isNegative << row;
+        if (omitsNegativeRows && isNegative != 0) {
+          if (isFirstPanel && left == 0) {
+            IntVector.broadcast(INTS, Integer.MAX_VALUE).intoMemorySegment(MEMORY, target, ORDER);
+          }
+        } else if (!isFirstPanel || (WIDTH > 2 * LANES && left > 0)) {
           minima
               .min(IntVector.fromMemorySegment(INTS, MEMORY, target, ORDER))
               .intoMemorySegment(MEMORY, target, ORDER);

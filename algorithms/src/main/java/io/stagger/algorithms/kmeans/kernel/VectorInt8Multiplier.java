@@ -33,6 +33,11 @@ final class VectorInt8Multiplier implements Multiplier {
   }
 
   @Override
+  public Multiplier withDimensionCount(int count) {
+    return new VectorInt8Multiplier(count, maxRowDigit);
+  }
+
+  @Override
   public int getWordCount() {
     return wordCount;
   }

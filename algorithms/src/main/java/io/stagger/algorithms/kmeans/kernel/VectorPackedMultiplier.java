@@ -58,6 +58,11 @@ record VectorPackedMultiplier(int dimensionCount) implements Multiplier {
   private static final boolean PREVENTS_HOISTING = LANES == 8;
 
   @Override
+  public Multiplier withDimensionCount(int count) {
+    return new VectorPackedMultiplier(count);
+  }
+
+  @Override
   public int getWordCount() {
     return Math.ceilDiv(dimensionCount, DIGITS_PER_WORD);
   }

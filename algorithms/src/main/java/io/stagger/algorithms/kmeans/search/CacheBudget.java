@@ -4,6 +4,8 @@ import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Cleaner;
 import java.lang.ref.SoftReference;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -27,6 +29,9 @@ public final class CacheBudget {
   private final long maxBytes;
   private final LongSupplier nativeBytes;
   private final AtomicBoolean mayCollectGarbage;
+  private final Deque<EvictableCache> evictableCaches = new ConcurrentLinkedDeque<>();
+
+  private record EvictableCache(SoftReference<?> reference, Cleaner.Cleanable reservation) {}
 
   /** Creates a budget of {@code maxBytes}, of which points take {@code pointBytes}. */
   public CacheBudget(long maxBytes, long pointBytes) {
@@ -57,15 +62,46 @@ public final class CacheBudget {
   }
 
   /**
-   * Reserves {@code byteCount} until {@code cache} is collected. Returns a reference to it, which
-   * is empty if the budget is exhausted.
+   * Reserves {@code byteCount} until {@code cache} is collected, and evicts other caches if
+   * necessary. Returns a reference to it, which is empty if the budget is exhausted.
    */
   <T> SoftReference<T> admitCache(T cache, long byteCount) {
+    while (!reserveBytes(byteCount)) {
+      EvictableCache evicted = evictableCaches.pollLast();
+      if (evicted == null) {
+        return refuseCache();
+      }
+      evicted.reference().clear();
+      evicted.reservation().clean();
+    }
+    registerCache(cache, byteCount);
+    return new SoftReference<>(cache);
+  }
+
+  /** Is {@link #admitCache} for a cache that saves less time for its size, and evicts none. */
+  <T> SoftReference<T> admitEvictableCache(T cache, long byteCount) {
+    if (!reserveBytes(byteCount)) {
+      return refuseCache();
+    }
+    SoftReference<T> reference = new SoftReference<>(cache);
+    evictableCaches.add(new EvictableCache(reference, registerCache(cache, byteCount)));
+    return reference;
+  }
+
+  private boolean reserveBytes(long byteCount) {
     if (usedBytes.addAndGet(byteCount) <= maxBytes - nativeBytes.getAsLong()) {
-      CLEANER.register(cache, () -> usedBytes.addAndGet(-byteCount));
-      return new SoftReference<>(cache);
+      return true;
     }
     usedBytes.addAndGet(-byteCount);
+    return false;
+  }
+
+  private Cleaner.Cleanable registerCache(Object cache, long byteCount) {
+    AtomicLong counter = usedBytes;
+    return CLEANER.register(cache, () -> counter.addAndGet(-byteCount));
+  }
+
+  private <T> SoftReference<T> refuseCache() {
     if (mayCollectGarbage.getAndSet(false)) {
       // The caches and points of finished jobs count until a full collection.
       System.gc();

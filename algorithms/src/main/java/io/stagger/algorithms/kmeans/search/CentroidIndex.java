@@ -6,6 +6,7 @@ import io.stagger.algorithms.kmeans.kernel.EncodedCentroids;
 import io.stagger.algorithms.kmeans.kernel.Multiplier;
 import io.stagger.algorithms.kmeans.kernel.NetDrifts;
 import io.stagger.algorithms.kmeans.kernel.PanelEncoder;
+import io.stagger.algorithms.kmeans.kernel.Projection;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
@@ -80,8 +81,15 @@ final class CentroidIndex {
     return drifts;
   }
 
-  /** {@code hasRemainders} must be the same in every call with one {@code multiplier}. */
-  EncodedCentroids getEncoding(Multiplier multiplier, boolean hasRemainders, PanelEncoder encoder) {
+  /**
+   * {@code hasRemainders} and {@code projection} must be the same in every call with one {@code
+   * multiplier}.
+   */
+  EncodedCentroids getEncoding(
+      Multiplier multiplier,
+      boolean hasRemainders,
+      @Nullable Projection projection,
+      PanelEncoder encoder) {
     Encoding encoding;
     synchronized (this) {
       encoding =
@@ -94,6 +102,7 @@ final class CentroidIndex {
                           centroids.getDimensionCount(),
                           multiplier,
                           hasRemainders,
+                          projection,
                           retiredEncoding),
                       createTask()));
       retiredEncoding = null;

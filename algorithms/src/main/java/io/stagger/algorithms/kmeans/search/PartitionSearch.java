@@ -9,6 +9,7 @@ import io.stagger.algorithms.kmeans.kernel.GroupBounds;
 import io.stagger.algorithms.kmeans.kernel.GroupScreen;
 import io.stagger.algorithms.kmeans.kernel.Multiplier;
 import io.stagger.algorithms.kmeans.kernel.Panel;
+import io.stagger.algorithms.kmeans.kernel.Projection;
 import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
 import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionSearch {
   /** Bounds that fail for a larger share of the centroids are given up for a better row order. */
   private static final double MAX_FAILED_SHARE = 0.85;
+
+  /** If a larger share of the products of prefixes needs whole products, a search omits them. */
+  private static final double MAX_SURVIVOR_SHARE = 0.5;
 
   /** An unblocked distance costs as much as computing this many scores in float32, not in int8. */
   private static final int SCORES_PER_DISTANCE = 16;
@@ -187,6 +191,7 @@ public final class PartitionSearch {
     private final SearchScratch scratch;
     private final GroupScreen screen;
     private final EncodedCentroids encoding;
+    private final @Nullable Projection projection;
     private final int centroidCount;
     private final int panelCount = order.length / WIDTH;
     private final boolean encodesRemainders;
@@ -200,14 +205,19 @@ public final class PartitionSearch {
     private long scoreCount;
     private long distanceCount;
 
+    // The pairs of a panel and a centroid whose prefixes were multiplied, and those that survived.
+    private long prefixCount;
+    private long survivorCount;
+
     Pass(CentroidIndex index, SearchScratch scratch) {
       this.index = index;
       this.scratch = scratch;
       screen = scratch.screen();
       boolean hasRemainders = multiplier.hasRemainder() && context.shape.hasRemainders();
       encodesRemainders = hasRemainders && context.budget.isAmple();
+      projection = context.findProjection(multiplier);
       centroidCount = index.centroids.getCount();
-      encoding = index.getEncoding(multiplier, hasRemainders, scratch.encoder());
+      encoding = index.getEncoding(multiplier, hasRemainders, projection, scratch.encoder());
     }
 
     void prepareCaches(Pruning pruning) {
@@ -270,8 +280,9 @@ public final class PartitionSearch {
       Panel[] cached = cachedPanels.get();
       hasPanels = cached != null;
       if (cached == null && cachesPanels) {
-        long byteCount = panelCount * Panel.estimateBytes(multiplier, encodesRemainders);
-        cachedPanels = context.budget.admitCache(new Panel[panelCount], byteCount);
+        long byteCount =
+            panelCount * Panel.estimateBytes(multiplier, encodesRemainders, projection);
+        cachedPanels = context.budget.admitEvictableCache(new Panel[panelCount], byteCount);
         cached = cachedPanels.get();
       }
       isPanelCacheAdmitted = cached != null;
@@ -287,6 +298,11 @@ public final class PartitionSearch {
 
     void searchGroup(int group) {
       Panel[] groupPanels = loadGroup(group);
+      boolean usesPrefixes =
+          projection != null && survivorCount <= MAX_SURVIVOR_SHARE * prefixCount;
+      if (projection != null && usesPrefixes) {
+        screen.loadPrefixes(projection);
+      }
       int count = centroidCount;
       if (bounds == null) {
         screen.screenRange(encoding, 0, centroidCount);
@@ -300,6 +316,8 @@ public final class PartitionSearch {
         screen.screenLabels(encoding);
         count = screen.screenFailures(encoding, index.getDrifts(), groupBounds);
       }
+      prefixCount += usesPrefixes ? (long) count * groupPanels.length : 0;
+      survivorCount += screen.getSurvivorCount();
       scoreCount += (long) count * getRowCount(group);
       for (int panel = 0; panel < groupPanels.length; panel++) {
         chooseLabels(
@@ -334,7 +352,7 @@ public final class PartitionSearch {
     private Panel loadPanel(int firstIndex) {
       int panelIndex = firstIndex / WIDTH % panels.length;
       if (panels[panelIndex] == null) {
-        panels[panelIndex] = new Panel(multiplier, encodesRemainders);
+        panels[panelIndex] = new Panel(multiplier, encodesRemainders, projection);
       }
       if (!hasPanels) {
         scratch.encodePanel(rows, order, firstIndex, multiplier, panels[panelIndex]);

@@ -7,10 +7,12 @@ import io.stagger.algorithms.kmeans.kernel.EncodedCentroids;
 import io.stagger.algorithms.kmeans.kernel.GroupScreen;
 import io.stagger.algorithms.kmeans.kernel.Multiplier;
 import io.stagger.algorithms.kmeans.kernel.PanelEncoder;
+import io.stagger.algorithms.kmeans.kernel.Projection;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What searches share on a worker. They may have up to {@code centroidCount} centroids, and must
@@ -33,6 +35,11 @@ public final class SearchContext {
   private final float[] origin;
 
   private boolean hasOrigin;
+
+  /** The first index chooses it, for {@link #fastestMultiplier}. */
+  private @Nullable Projection projection;
+
+  private boolean isProjectionChosen;
 
   /** The most recently used first. */
   private final Deque<CentroidIndex> indexes = new ArrayDeque<>();
@@ -68,6 +75,7 @@ public final class SearchContext {
       indexes.remove(index);
     } else {
       chooseOrigin(rows);
+      chooseProjection(centroids);
       CentroidIndex previous =
           indexes.stream()
               .filter(cached -> cached.modelId < modelId)
@@ -86,6 +94,11 @@ public final class SearchContext {
     indexes.addFirst(index);
     index.userCount++;
     return index;
+  }
+
+  /** Requires an earlier call of {@link #acquireIndex}. */
+  synchronized @Nullable Projection findProjection(Multiplier multiplier) {
+    return multiplier.equals(fastestMultiplier) ? projection : null;
   }
 
   synchronized void releaseIndex(CentroidIndex index) {
@@ -110,6 +123,17 @@ public final class SearchContext {
 
   synchronized void releaseScratch(SearchScratch scratch) {
     idleScratch.push(scratch);
+  }
+
+  private void chooseProjection(Centroids centroids) {
+    int length = new SearchShape(centroids.getCount(), origin.length).getPrefixLength();
+    if (!isProjectionChosen && length > 0) {
+      projection =
+          PrincipalAxes.findAxes(centroids, origin, length - 1)
+              .map(axes -> new Projection(axes, fastestMultiplier))
+              .orElse(null);
+    }
+    isProjectionChosen = true;
   }
 
   /** Takes the median of several sample means, which a few outliers cannot move. */

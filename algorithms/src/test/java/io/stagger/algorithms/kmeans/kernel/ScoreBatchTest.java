@@ -64,8 +64,7 @@ class ScoreBatchTest {
       encoder.setColumn(column, points, column * dimensionCount);
     }
     encoder.encodePanel(multiplier, false, panel);
-    var encoding =
-        new EncodedCentroids(new boolean[WIDTH], dimensionCount, multiplier, false, null);
+    var encoding = new EncodedCentroids(new boolean[WIDTH], dimensionCount, multiplier, false);
     encoding.encodeRange(centroids, 0, WIDTH, encoder);
     GroupScreen screen = new GroupScreen(WIDTH, dimensionCount);
     screen.loadGroup(new Panel[] {panel}, multiplier);
