@@ -8,7 +8,7 @@ import io.stagger.worker.fixedpoint.proto.Progress;
 /** The rules by which a root decides that the values deserve a final snapshot. */
 final class Convergence {
   /** The residual estimate is multiplied by this once, and again after each missed tolerance. */
-  private static final double FIRST_RESIDUAL_FACTOR = 2;
+  private static final double FIRST_RESIDUAL_FACTOR = 1.5;
 
   private static final double RESIDUAL_FACTOR_GROWTH = 1.5;
 

@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * starts the next epoch. No eager task waits for it.
  */
 final class EpochRoot {
+  /** A barrier's step is sparse while slow vertices have more than this share of the residual. */
+  private static final double MIN_SPARSE_SHARE = 0.15;
+
   private static final Logger LOG = LoggerFactory.getLogger(EpochRoot.class);
 
   /** Only constant aggregates converge under any delay. */
@@ -48,6 +51,7 @@ final class EpochRoot {
     OptionalDouble taskEstimate = OptionalDouble.empty();
     double taskResidual;
     boolean needsExactEpochs;
+    boolean needsSparseTasks;
 
     Round(Epoch epoch, long startNanos) {
       this.epoch = epoch;
@@ -152,6 +156,8 @@ final class EpochRoot {
             estimate -> {
               target.taskEstimate = OptionalDouble.of(estimate.errorBound());
               target.taskResidual = sum.residual();
+              target.needsSparseTasks =
+                  report.getUrgentResidual() > MIN_SPARSE_SHARE * sum.residual();
               finishStep(target);
             });
       }
@@ -429,6 +435,10 @@ final class EpochRoot {
     Epoch.Builder next = planner.planNextEpoch(content, kind, planner.chooseExcludedSlots());
     if (target.needsExactEpochs) {
       next.setSchedule(Epoch.Schedule.EXACT);
+    }
+    if (content == Epoch.Content.CHANGES) {
+      next.setHasSparseTasks(target.needsSparseTasks)
+          .setSendsUrgentChanges(target.epoch.getHasSparseTasks());
     }
     epochStarter.accept(next.build());
   }

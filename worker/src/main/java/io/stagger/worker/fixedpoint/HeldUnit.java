@@ -93,9 +93,6 @@ final class HeldUnit {
   /** The aggregates of all units with which the last dense task on this worker has run. */
   double[] usedAggregates = new double[0];
 
-  /** The tasks since the last dense one. */
-  int sparseTaskCount;
-
   /** The work of the tasks on this worker, in dense tasks, and that at which a backup is due. */
   double work;
 

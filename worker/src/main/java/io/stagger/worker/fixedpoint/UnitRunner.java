@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes each owned unit through the {@linkplain HeldUnit.Phase phases} of the current epoch. */
 final class UnitRunner {
-  /** A barrier may put off new aggregates, and changes that are not urgent, for this many steps. */
-  private static final int MAX_SPARSE_STEPS = 8;
-
   /** The events that concern other parts of the worker. */
   interface Listener {
     void onEvent();
@@ -76,16 +73,6 @@ final class UnitRunner {
   private final List<SnapshotWriter.FrozenUnit> frozenUnits = new ArrayList<>();
   private @Nullable UnitTotals publishedTotals;
   private boolean awaitsCertificate;
-
-  /** Whether a dense task has run since the last exchange of all changes. */
-  private boolean hasDenseChanges;
-
-  /**
-   * The global residual at that exchange, beside which the changes that it left were negligible.
-   */
-  private double flushResidual;
-
-  private int urgentExchangeCount;
 
   UnitRunner(
       StageContext context,
@@ -192,26 +179,17 @@ final class UnitRunner {
       Totals totals = report.getTotalsOrThrow(unit);
       report.putTotals(
           unit, totals.toBuilder().setResidual(totals.getResidual() + sumUnsentChanges()).build());
+      report.setUrgentResidual(
+          table.listOutboxes().stream().mapToDouble(Outbox::getUrgentChange).sum());
     }
     tree.sendReport(epoch, report.setKind(kind));
   }
 
-  /** After a barrier's step of sparse tasks, a scan of the whole outboxes would find little. */
   private List<Outlet> takeOutlets(Epoch epoch) {
     if (epoch.getContent() == Epoch.Content.TOTALS) {
       return Outlet.listOutlets(totalsOutboxes, outbox -> (units, _) -> outbox.listSections(units));
     }
-    if (epoch.getContent() == Epoch.Content.CHANGES
-        && job.getMode() == ExchangeMode.CHANGES
-        && !hasDenseChanges
-        && 2 * board.getResidual() > flushResidual
-        && ++urgentExchangeCount < MAX_SPARSE_STEPS) {
-      return table.listUrgentOutlets();
-    }
-    hasDenseChanges = false;
-    flushResidual = board.getResidual();
-    urgentExchangeCount = 0;
-    return table.listOutlets();
+    return epoch.getSendsUrgentChanges() ? table.listUrgentOutlets() : table.listOutlets();
   }
 
   private void addToReport(Report.Kind kind, HeldUnit unit, UnitTotals totals, long token) {
@@ -328,10 +306,12 @@ final class UnitRunner {
     boolean isExact = links.getEpoch().getSchedule() == Epoch.Schedule.EXACT;
     UnitTotals knownTotals = requireNonNull(isExact ? publishedTotals : board.findGlobalTotals());
     boolean isConstant = board.hasConstantTotals();
+    boolean isSparse = links.getEpoch().getHasSparseTasks();
+    UnitTotals lastTotals = unit.totals;
     boolean needsDenseTask =
-        inboxes.isCongested()
-            || (!Arrays.equals(unit.usedAggregates, knownTotals.aggregates())
-                && (isConstant || snapshot != null || unit.sparseTaskCount >= MAX_SPARSE_STEPS));
+        !isSparse
+            && (inboxes.isCongested()
+                || !Arrays.equals(unit.usedAggregates, knownTotals.aggregates()));
     // With any other residual, the unit decides whether a sparse task is enough.
     double residual = needsDenseTask ? 0 : board.getResidual();
 
@@ -355,23 +335,24 @@ final class UnitRunner {
                       reduction == null || isConstant ? null : reduction.global(), knownTotals)
                   .aggregates();
           parcels.forEach(parcel -> opened.queueSection(parcel.unpackFor(opened)));
-          UnitTotals totals =
-              isExact
-                  ? opened.sweepTotals(aggregates)
-                  : opened.runTask(aggregates, residual, outboxes, outbox);
+          UnitTotals totals;
+          if (isSparse) {
+            opened.runSparseTask(residual, outboxes, outbox);
+            totals = requireNonNull(lastTotals);
+          } else if (isExact) {
+            totals = opened.sweepTotals(aggregates);
+          } else {
+            totals = opened.runTask(aggregates, residual, outboxes, outbox);
+          }
           long work = opened.getLastWork();
           Backups.Content backup =
               needsBackup ? Backups.encodeValues(job, opened.copyValues()) : null;
           return new TaskResult(totals, work, opened.getPendingChange(), null, backup, reduction);
         },
         (result, nanos) -> {
-          if (isExact || result.work() >= opened.getDenseWork()) {
+          if (isExact || (!isSparse && result.work() >= opened.getDenseWork())) {
             meter.recordTask(SpeedMeter.DENSE_CLASS, result.work(), nanos);
             unit.usedAggregates = knownTotals.aggregates();
-            unit.sparseTaskCount = 0;
-            hasDenseChanges = true;
-          } else {
-            unit.sparseTaskCount++;
           }
           recordTask(unit, result, isExact, onReduction);
         });

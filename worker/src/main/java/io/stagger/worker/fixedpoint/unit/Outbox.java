@@ -3,6 +3,7 @@ package io.stagger.worker.fixedpoint.unit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Combines the changes or minima that the units of one source publish, until they are drained. It
@@ -43,6 +44,13 @@ public final class Outbox {
       }
     }
     return sum;
+  }
+
+  /** Returns the sum of {@link #getUrgentChange(int)} over all units. */
+  public double getUrgentChange() {
+    return IntStream.range(0, job.getGraph().getUnitCount())
+        .mapToDouble(this::getUrgentChange)
+        .sum();
   }
 
   /** Returns the urgent part of {@link #getPendingChange(int)}, before any cancellation. */

@@ -70,7 +70,7 @@ public final class Relay {
     return accumulator.getPendingChange(0) + forwardedSections.getChange();
   }
 
-  /** Has the contract of {@link Outbox#getUrgentChange}. */
+  /** Has the contract of {@link Outbox#getUrgentChange(int)}. */
   public double getUrgentChange() {
     return accumulator.getUrgentChange(0) + forwardedSections.getUrgentChange();
   }
