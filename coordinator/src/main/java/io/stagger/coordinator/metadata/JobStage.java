@@ -5,6 +5,7 @@ import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobRecordOrBuilder;
 import io.stagger.coordinator.proto.StageRecord;
 import io.stagger.transport.grid.SlotTable;
+import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.PlacementChange;
@@ -123,6 +124,17 @@ public record JobStage(JobRecord job, int index) {
   static boolean hasUnfinishedStage(JobRecordOrBuilder job, StageKind kind) {
     return job.getStagesList().stream()
         .anyMatch(stage -> stage.getView().getKind() == kind && !stage.hasResult());
+  }
+
+  /** Returns whether new attempts get a grid. Exports, listings and point imports have none. */
+  public boolean needsGrid() {
+    return switch (getKind()) {
+      case STAGE_KIND_IMPORT ->
+          !job.getSpec().getListingOnly()
+              && job.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
+      case STAGE_KIND_JOIN, STAGE_KIND_ITERATE -> true;
+      case STAGE_KIND_EXPORT, STAGE_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
+    };
   }
 
   /** Returns whether workers can join the running attempt. */

@@ -23,6 +23,7 @@ import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -101,12 +102,15 @@ public final class JobSubmission {
 
   /** Returns the record of a new job, without its id. {@code recomputedJobId} may be empty. */
   JobRecord.Builder createRecord(JobSpec spec, String recomputedJobId) {
+    List<WorkerInfo> workers = state.getWorkers().listSchedulable();
     JobRecord.Builder job =
         JobRecord.newBuilder()
             .setSpec(spec)
             .setSubmitMillis(state.getEntryMillis())
             .setSubmitCapacityBytes(
-                WorkerTable.computeMemoryCapacity(state.getWorkers().listSchedulable()))
+                state.getMetadataVersion() == 0
+                    ? WorkerTable.computeEqualShareCapacity(workers)
+                    : WorkerTable.computeMemoryCapacity(workers))
             .setRecomputedJobId(recomputedJobId)
             .setUploads(collectUploads(spec));
     planStages(job);

@@ -155,8 +155,13 @@ public final class WorkerTable {
     }
   }
 
-  /** Workers get equal shares of a job, so the smallest one decides. */
+  /** A job's shares follow the workers' memory, so all of it counts. */
   public static long computeMemoryCapacity(List<WorkerInfo> workers) {
+    return workers.stream().mapToLong(WorkerInfo::getMemoryBytes).sum();
+  }
+
+  /** The capacity in metadata version 0, whose jobs have equal shares. */
+  static long computeEqualShareCapacity(List<WorkerInfo> workers) {
     return workers.size() * workers.stream().mapToLong(WorkerInfo::getMemoryBytes).min().orElse(0);
   }
 }

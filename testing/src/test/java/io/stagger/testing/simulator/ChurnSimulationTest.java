@@ -104,7 +104,6 @@ class ChurnSimulationTest {
             .setIdempotencyKey("job")
             .setSyncMode(
                 random.nextInt(5) == 0 ? SyncMode.SYNC_MODE_BARRIER : SyncMode.SYNC_MODE_PARTIAL)
-            .putTuning("slots", "fixed-point")
             .putTuning("group-size", Integer.toString(random.nextInt(3, 17)))
             .putTuning("partitions-per-worker", "4")
             .putTuning("split-bytes", "4000")

@@ -3,6 +3,7 @@ package io.stagger.worker.node;
 import io.stagger.transport.AssignmentTree;
 import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
+import io.stagger.transport.grid.SlotLayout;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.stage.PartitionGroups;
 import java.util.List;
@@ -19,20 +20,26 @@ record StandbyPeers(List<WorkerInfo> workers, int worker) {
   private static final int REPLICA_HOLDER_COUNT = 16;
 
   Map<Service, List<Peer>> listPeers() {
-    var groups = new PartitionGroups(workers);
-    int[] row = groups.listWorkers(groups.getGroup(worker));
+    SlotLayout layout =
+        SlotLayout.arrangeWorkers(workers, SlotLayout.chooseGroupSize(workers.size()), Map.of());
+    List<WorkerInfo> slots = layout.workers();
+    int slot = slots.indexOf(workers.get(worker));
+    var groups = PartitionGroups.ofSizes(layout.groupSizes());
+    int[] row = groups.listWorkers(groups.getGroup(slot));
     IntStream column =
         IntStream.range(0, groups.getGroupCount())
             .mapToObj(groups::listWorkers)
-            .mapToInt(group -> group[(worker - row[0]) % group.length]);
+            .mapToInt(group -> group[(slot - row[0]) % group.length]);
     int[] holders =
         IntStream.of(new ReplicaChooser(workers).listCandidates(worker))
             .limit(REPLICA_HOLDER_COUNT)
             .toArray();
+    IntStream gridPeers =
+        IntStream.concat(IntStream.of(row), column).map(peer -> workers.indexOf(slots.get(peer)));
     IntStream stagePeers =
         workers.size() <= PartitionGroups.MAX_MESH_WORKER_COUNT
             ? IntStream.range(0, workers.size())
-            : IntStream.concat(IntStream.concat(IntStream.of(row), column), IntStream.of(holders));
+            : IntStream.concat(gridPeers, IntStream.of(holders));
     return Map.of(
         Service.STAGE,
         selectRemote(stagePeers.distinct().mapToObj(workers::get).toList()),

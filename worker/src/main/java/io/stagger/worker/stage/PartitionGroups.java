@@ -22,10 +22,12 @@ public final class PartitionGroups {
   private final int[] firstWorkers;
 
   public static PartitionGroups of(StageAssignment assignment) {
-    if (!assignment.hasGrid()) {
-      return new PartitionGroups(assignment.getMembersList());
-    }
-    List<Integer> sizes = assignment.getGrid().getGroupSizesList();
+    return assignment.hasGrid()
+        ? ofSizes(assignment.getGrid().getGroupSizesList())
+        : new PartitionGroups(assignment.getMembersList());
+  }
+
+  public static PartitionGroups ofSizes(List<Integer> sizes) {
     int[] firstWorkers = new int[sizes.size() + 1];
     for (int group = 0; group < sizes.size(); group++) {
       firstWorkers[group + 1] = firstWorkers[group] + sizes.get(group);

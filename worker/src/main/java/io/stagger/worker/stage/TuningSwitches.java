@@ -22,7 +22,6 @@ public final class TuningSwitches {
           "reassignment",
           "remote-target-work",
           "slices-per-thread",
-          "slots",
           "split-bytes");
 
   private TuningSwitches() {}

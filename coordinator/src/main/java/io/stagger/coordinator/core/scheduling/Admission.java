@@ -10,6 +10,7 @@ import io.stagger.coordinator.core.repair.CopyPlanner;
 import io.stagger.coordinator.core.repair.DiskSpace;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.JobSpec;
@@ -295,9 +296,12 @@ public final class Admission {
     if (workersByDomain.size() <= BlockClient.DURABLE_COPY_COUNT) {
       return null;
     }
-    int survivorCount =
-        workers.size() - workersByDomain.values().stream().mapToInt(List::size).max().orElseThrow();
-    long capacityBytes = computeMemoryCapacity(workers) / workers.size() * survivorCount;
+    long capacityBytes =
+        computeMemoryCapacity(workers)
+            - workersByDomain.values().stream()
+                .mapToLong(WorkerTable::computeMemoryCapacity)
+                .max()
+                .orElseThrow();
     return estimate.getMemoryBytes() <= capacityBytes
         ? null
         : "the job needs about %s of memory, but its %d workers have %s after the loss of one failure domain; %s"

@@ -10,12 +10,10 @@ import io.stagger.coordinator.proto.AdmitModel;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.StartAttempt;
-import io.stagger.transport.grid.SlotStages;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.ResourceEstimate;
-import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** Proposes the transitions of {@link StageState} for the stages of running jobs. */
 final class AttemptScheduler {
   private static final long RESTART_DELAY_NANOS = Duration.ofMillis(500).toNanos();
-
-  private static final int MAX_UNCOMMITTED_RESTART_COUNT = 2;
 
   private final Term term;
   private final JobTable jobs;
@@ -131,9 +127,6 @@ final class AttemptScheduler {
   }
 
   private @Nullable String findRestartReason(JobStage stage, List<WorkerInfo> workers) {
-    if (gainsFromReturnedWorkers(stage, workers)) {
-      return "many lost workers have returned";
-    }
     long nowNanos = term.getLoop().nanoTime();
     long startNanos = startNanosByAttempt.computeIfAbsent(stage.getAttemptId(), _ -> nowNanos);
     String reason =
@@ -145,21 +138,6 @@ final class AttemptScheduler {
       reason = checkLinks(stage, workers);
     }
     return reason != null ? reason : outOfMemory.findRestartReason(stage, workers);
-  }
-
-  /**
-   * Without a grid, returned workers need a restart, which discards the work since the last
-   * checkpoint. So that they cannot prevent all progress, the later attempts of a stage restart
-   * only after a checkpoint of their own.
-   */
-  private static boolean gainsFromReturnedWorkers(JobStage stage, List<WorkerInfo> workers) {
-    boolean hasOwnCheckpoint =
-        stage.getKind() == StageKind.STAGE_KIND_ITERATE && stage.getAttempt().getNextSequence() > 0;
-    return !stage.hasGrid()
-        && stage.getAttempt().getChangesCount() > 0
-        && 2 * workers.size() >= 3 * stage.getLiveMembers().cardinality()
-        && (hasOwnCheckpoint
-            || stage.getRecord().getView().getAttemptCount() <= MAX_UNCOMMITTED_RESTART_COUNT);
   }
 
   /** Returns a reason to restart, if the {@code connected} workers avoid a link that blocks it. */
@@ -189,8 +167,6 @@ final class AttemptScheduler {
             .setJobId(job.getId())
             .setKind(stage.getKind())
             .setDisablesReassignment(outOfMemory.isIsolated(job))
-            .setMaxPartitionsPerWorker(
-                outOfMemory.computePartitionLimit(stage, List.copyOf(members)))
             .setAllowsSingleDomain(
                 !failingWorkers.isEmpty()
                     || FailureDomainProbe.getMinDomainCount(job.getSpec()) == 1)
@@ -198,8 +174,7 @@ final class AttemptScheduler {
     term.getState().getWorkers().listSchedulable().stream()
         .filter(worker -> !members.contains(worker))
         .forEach(worker -> start.addExcludedIncarnations(worker.getIncarnation()));
-    if (!SlotStages.usesSlots(stage.getKind(), job.getSpec())
-        || grids.tryAddGrid(stage, members, start)) {
+    if (!stage.needsGrid() || grids.tryAddGrid(stage, members, start)) {
       term.proposeDecision(
           "starting " + stage.getKind() + " of " + job.getId(),
           LogEntry.newBuilder().setStartAttempt(start).setReservesGenerations(true));

@@ -12,6 +12,7 @@ import io.stagger.transport.proto.Grid;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
+import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,10 +61,14 @@ record GridPlan(List<WorkerInfo> workers, Grid grid, List<BlockRef> unitBlocks) 
                     .toArray())
             .toArray(int[][]::new);
     SlotLayout capacities = subtractModel(layout, stage.job().getModelBytes());
+    long capacityBytes = WorkerTable.computeMemoryCapacity(capacities.workers());
+    ResourceEstimate estimate = stage.getSource().getEstimate();
+    long preferredBytes =
+        estimate.getPreferredMemoryBytes() <= capacityBytes
+            ? estimate.getPreferredMemoryBytes()
+            : 0;
     long memoryBytes =
-        followsMemory
-            ? capacities.workers().stream().mapToLong(WorkerInfo::getMemoryBytes).sum()
-            : stage.getSource().getEstimate().getMemoryBytes();
+        followsMemory ? capacityBytes : Math.max(estimate.getMemoryBytes(), preferredBytes);
     UnitSlots units =
         new UnitPlanner(
                 capacities,

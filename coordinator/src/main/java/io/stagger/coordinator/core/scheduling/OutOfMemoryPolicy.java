@@ -8,9 +8,7 @@ import io.stagger.coordinator.core.scheduling.HaltTracker.Exhaustion;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.storage.BlockClient;
-import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.HaltReport;
-import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.Collection;
@@ -39,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * the stage needs a new attempt. A new leader learns these states by running the job.
  */
 public final class OutOfMemoryPolicy {
+  /** Of the mean. A job that lacks memory runs without smaller workers. */
+  private static final double MIN_MEMORY_FRACTION = 0.1;
+
   private static final class JobMemory {
     private final HaltTracker halts = new HaltTracker();
 
@@ -141,7 +142,7 @@ public final class OutOfMemoryPolicy {
     JobMemory memory = getMemory(stage.job());
     List<WorkerInfo> eligible =
         workers.stream().filter(worker -> findModelShortage(memory, worker) == null).toList();
-    return lacksMemory(stage, eligible) ? selectLargestCapacity(eligible) : eligible;
+    return lacksMemory(stage, eligible) ? omitSmallWorkers(eligible) : eligible;
   }
 
   /** Returns null, and ends the job's suspension, once {@code workers} may have enough memory. */
@@ -164,25 +165,6 @@ public final class OutOfMemoryPolicy {
                 > computeMemoryCapacity(stage.listLiveWorkers())
         ? "the workers have more memory now"
         : null;
-  }
-
-  /** Returns how many partitions of {@code stage} fit on each of {@code workers}; 0 means all. */
-  int computePartitionLimit(JobStage stage, List<WorkerInfo> workers) {
-    ResourceEstimate estimate = stage.getSource().getEstimate();
-    if (!isMovableIteration(stage) || estimate.getMemoryBytes() == 0) {
-      return 0;
-    }
-    int partitionCount = stage.getSource().getPartitionCount();
-    long capacityBytes = computeMemoryCapacity(workers);
-    // Only a holder can stream points from disk. Any other owner keeps them in memory.
-    boolean needsEqualShares =
-        isIsolated(stage.job())
-            && (stage.job().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH
-                || estimate.getPreferredMemoryBytes() <= capacityBytes);
-    double slackFactor = needsEqualShares ? 1 : (double) capacityBytes / estimate.getMemoryBytes();
-    return Math.max(
-        Math.ceilDiv(partitionCount, workers.size()),
-        (int) (slackFactor * partitionCount / workers.size()));
   }
 
   private @Nullable String findWaitReason(
@@ -229,19 +211,13 @@ public final class OutOfMemoryPolicy {
         || stage.getSource().getEstimate().getMemoryBytes() > computeMemoryCapacity(workers);
   }
 
-  /** Workers get equal shares, so a small one can lower the capacity of all. */
-  private static List<WorkerInfo> selectLargestCapacity(List<WorkerInfo> workers) {
-    List<WorkerInfo> best = workers;
-    for (long minBytes :
-        workers.stream().mapToLong(WorkerInfo::getMemoryBytes).distinct().sorted().toArray()) {
-      List<WorkerInfo> larger =
-          workers.stream().filter(worker -> worker.getMemoryBytes() >= minBytes).toList();
-      if (countFailureDomains(larger) >= BlockClient.DURABLE_COPY_COUNT
-          && computeMemoryCapacity(larger) > computeMemoryCapacity(best)) {
-        best = larger;
-      }
-    }
-    return best;
+  /** A worker needs some memory besides its share, which a very small one may lack. */
+  private static List<WorkerInfo> omitSmallWorkers(List<WorkerInfo> workers) {
+    double minBytes =
+        MIN_MEMORY_FRACTION * computeMemoryCapacity(workers) / Math.max(1, workers.size());
+    List<WorkerInfo> large =
+        workers.stream().filter(worker -> worker.getMemoryBytes() >= minBytes).toList();
+    return countFailureDomains(large) >= BlockClient.DURABLE_COPY_COUNT ? large : workers;
   }
 
   /** Iteration on a layout has the members of its import, and other stages may need every host. */

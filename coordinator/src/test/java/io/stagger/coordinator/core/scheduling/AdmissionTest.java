@@ -37,13 +37,13 @@ class AdmissionTest {
   private final List<WorkerInfo> workers = new ArrayList<>();
 
   @Test
-  void theSmallestWorkerDecidesTheCapacity() {
+  void theMemoryOfUnequalWorkersAddsUp() {
     addWorkers(100, "a");
     addWorkers(900, "b", "c");
 
-    assertThat(admission.findShortage(createEstimate(300), workers)).isNull();
-    assertThat(admission.findShortage(createEstimate(301), workers))
-        .contains("301 MiB", "3 workers have 300 MiB", "add at least 1 such");
+    assertThat(admission.findShortage(createEstimate(1_900), workers)).isNull();
+    assertThat(admission.findShortage(createEstimate(1_901), workers))
+        .contains("1,901 MiB", "3 workers have 1,900 MiB", "add at least 1 such");
   }
 
   @Test
