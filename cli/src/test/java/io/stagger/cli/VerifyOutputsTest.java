@@ -61,6 +61,9 @@ class VerifyOutputsTest {
     runCommand(command + " --local --k 2 --output-format " + outputFormat).requireSuccess();
 
     runCommand("verify " + command).requireSuccess();
+    runCommand(command + " --local --k 2 --distances --overwrite --output-format " + outputFormat)
+        .requireSuccess();
+    runCommand("verify " + command).requireSuccess();
   }
 
   private void writeRanks(String output, String lastId) throws IOException {

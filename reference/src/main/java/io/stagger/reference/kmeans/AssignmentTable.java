@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjDoubleConsumer;
 
 /** The exported ids and one other column of a job with an id column, in any order. */
 final class AssignmentTable {
@@ -24,16 +25,19 @@ final class AssignmentTable {
 
   AssignmentTable(Path directory, List<String> inputIds, int column) {
     this.inputIds = inputIds;
+    ObjDoubleConsumer<String> consumer =
+        (id, value) -> {
+          // A distance has the digits of a float32.
+          countsByRow.merge(
+              new Row(id, column == LABEL_COLUMN ? value : (float) value), 1, Integer::sum);
+          rowCount++;
+        };
     for (InputFile file : FileAccess.createUnrestricted().listFiles(directory.toString())) {
-      ResultTables.readColumn(
-          file,
-          column,
-          (id, value) -> {
-            // A distance has the digits of a float32.
-            countsByRow.merge(
-                new Row(id, column == LABEL_COLUMN ? value : (float) value), 1, Integer::sum);
-            rowCount++;
-          });
+      if (file.name().endsWith(".parquet")) {
+        ResultTables.readColumn(file, column, consumer);
+      } else if (!DistanceRows.readColumn(file, column, consumer) && column == LABEL_COLUMN) {
+        ResultTables.readRows(file, consumer);
+      }
     }
   }
 
