@@ -124,7 +124,15 @@ final class RoundDriver<M>
     IntPredicate needsBackups = reassigns ? detector::isSuspected : _ -> false;
     scheduler =
         new SliceScheduler<>(
-            topology, ownership, executor, context, store, needsBackups, firstState, this);
+            loop::nanoTime,
+            topology,
+            ownership,
+            executor,
+            context,
+            store,
+            needsBackups,
+            firstState,
+            this);
     workload =
         new SliceWorkload<>(loop, ownership, executor, context, store, scheduler, this::onProgress);
     stealer = new WorkStealer(loop, topology, messenger, detector, ownership, workload);
@@ -351,7 +359,8 @@ final class RoundDriver<M>
       stealer.reportLoad();
     }
     stealer.reportLag();
-    if (isMeasured && remainingNanos <= 2 * stealer.getHandoverNanos()) {
+    if (isMeasured
+        && (remainingNanos <= 2 * stealer.getHandoverNanos() || scheduler.hasIdleThread())) {
       stealer.requestWork();
     }
   }

@@ -116,12 +116,12 @@ class ShardedReduceTest {
         .allMatch(delivery -> delivery.steal().getRound() > 5);
   }
 
-  /** Each reducer takes about two seconds to send its updates, and its probe replies wait too. */
+  /** Each reducer takes about six seconds to send its updates, and its probe replies wait too. */
   @Test
   void suspectsNoWorkerThatIsBusySendingUpdates() {
     ExactScenario scenario = createScenario(new StageHarness(10, 8), 8, 16);
     scenario.useShardedJob(LARGE_SUM_BYTES, 1).updatePaddingBytes = 10_000;
-    scenario.harness.getNetwork().setSendNanosPerByte(12_000);
+    scenario.harness.getNetwork().setSendNanosPerByte(40_000);
     scenario.startAttempt();
     scenario.runUntilRound(4);
     scenario.deliveries.clear();
@@ -136,20 +136,20 @@ class ShardedReduceTest {
 
   @Test
   void streamsSparseSumsDuringTheMaps() {
-    assertThat(runWithPadding(1 << 16).deliveries)
+    assertThat(runWithPadding(1 << 14).deliveries)
         .anyMatch(delivery -> delivery.message().getPartial().getStreamed());
   }
 
   @Test
   void sendsDenseSumsOnce() {
-    assertThat(runWithPadding(1 << 19).deliveries)
+    assertThat(runWithPadding(1 << 18).deliveries)
         .noneMatch(delivery -> delivery.message().getPartial().getStreamed());
   }
 
   @Test
   void backupsReplaceAWorkerThatPausesAfterStreaming() {
     ExactScenario scenario = createScenario(new StageHarness(6, 4), 4, 16);
-    scenario.useShardedJob(LARGE_SUM_BYTES, 1).paddingLength = 1 << 16;
+    scenario.useShardedJob(LARGE_SUM_BYTES, 1).paddingLength = 1 << 14;
     scenario.setDeliveryFilter(delivery -> {
       Partial partial = delivery.message().getPartial();
       if (delivery.sender() == 1 && partial.getStreamed() && partial.getRound() == 4) {
@@ -233,7 +233,7 @@ class ShardedReduceTest {
     ExactRoundRecoveryTest.runWithRandomFaults(scenario, random, workerCount);
   }
 
-  /** A quarter of a worker's slices fill a table with 16 rows of {@code paddingLength}. */
+  /** Two thirds of a worker's slices fill a table with 42 rows of {@code paddingLength}. */
   private static ExactScenario runWithPadding(int paddingLength) {
     ExactScenario scenario =
         new ExactScenario(new StageHarness(5, 2), 2, 16, new HashChainJob(3, true));

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class SliceScheduler<M> {
   private final IntPredicate needsBackups;
   private final Listener listener;
   private final SliceTimes times;
+  private final RunningMaps running;
   private final StreamPolicy streamPolicy;
 
   /**
@@ -66,7 +68,6 @@ public final class SliceScheduler<M> {
   private SliceBatch ownedBatch = new SliceBatch(false, new RowTable());
   private MergedBackups mergedBackups = new MergedBackups();
   private boolean hasSealedBatch;
-  private int runningCount;
 
   /** Also counts the tasks of earlier rounds. */
   private int taskCount;
@@ -81,6 +82,7 @@ public final class SliceScheduler<M> {
 
   /** {@code needsBackups} accepts the owners whose slices this worker should compute too. */
   public SliceScheduler(
+      LongSupplier clock,
       Topology topology,
       OwnershipTable ownership,
       TaskExecutor executor,
@@ -98,6 +100,7 @@ public final class SliceScheduler<M> {
     this.state = firstState;
     this.listener = listener;
     times = new SliceTimes(firstState.job().transfersWholeCache());
+    running = new RunningMaps(clock, times, executor.getThreadCount());
     streamPolicy = new StreamPolicy(firstState.job().estimateSumBytes());
   }
 
@@ -109,7 +112,7 @@ public final class SliceScheduler<M> {
   public void startRound(RoundState<M> next, RowTable sums) {
     state = next;
     generation++;
-    runningCount = 0;
+    running.clear();
     hasSealedBatch = false;
     ownedBatch = new SliceBatch(false, sums);
     mergedBackups = new MergedBackups();
@@ -117,7 +120,7 @@ public final class SliceScheduler<M> {
     combinedSlices.clear();
     store.evictStaleCaches(this::isComputed);
     updatePendingSlices();
-    initialSliceCount = pendingCounts.values().stream().mapToInt(Integer::intValue).sum();
+    initialSliceCount = countPendingSlices();
   }
 
   /** Applies changes of ownership and suspicion to the queue. */
@@ -182,15 +185,20 @@ public final class SliceScheduler<M> {
 
   /** Returns whether no work is left in this round. */
   public boolean isWaiting() {
-    return pendingByPartition.isEmpty() && runningCount == 0;
+    return pendingByPartition.isEmpty() && running.isEmpty();
   }
 
   public long estimateRemainingNanos() {
-    double threadNanos = runningCount / 2.0 * times.getMapNanos();
+    double pendingNanos = 0;
     for (MapKind kind : MapKind.values()) {
-      threadNanos += pendingCounts.getOrDefault(kind, 0) * times.estimateNanos(kind);
+      pendingNanos += pendingCounts.getOrDefault(kind, 0) * times.estimateNanos(kind);
     }
-    return (long) threadNanos / executor.getThreadCount();
+    return running.estimateRemainingNanos(countPendingSlices(), pendingNanos);
+  }
+
+  /** Returns whether a thread has nothing to do, although others may still be mapping. */
+  public boolean hasIdleThread() {
+    return pendingByPartition.isEmpty() && taskCount < executor.getThreadCount();
   }
 
   /** Records the time that it took to encode and send the first batch of a round. */
@@ -230,6 +238,10 @@ public final class SliceScheduler<M> {
   private boolean isComputed(int slice) {
     int owner = ownership.getOwner(slice);
     return owner == topology.getLocalWorker() || needsBackups.test(owner);
+  }
+
+  private int countPendingSlices() {
+    return pendingCounts.values().stream().mapToInt(Integer::intValue).sum();
   }
 
   private void countPendingSlice(Slice<M> slice, int increment) {
@@ -278,7 +290,7 @@ public final class SliceScheduler<M> {
     mergedBackups.setMerged(slice.id, false);
     slice.isBusy = true;
     taskCount++;
-    runningCount++;
+    running.addTask(slice.id, kind);
     sharedBatch.runningCount++;
     executor.submitTimedTask(
         Priority.NORMAL,
@@ -288,7 +300,7 @@ public final class SliceScheduler<M> {
           slice.isBusy = false;
           taskCount--;
           if (taskGeneration == generation) {
-            runningCount--;
+            running.removeTask(slice.id);
             sharedBatch.runningCount--;
             recordDuration(kind, durationNanos);
             completeSlice(slice.id, result, sharedBatch);

@@ -22,6 +22,9 @@ public final class SliceWorkload<M> implements Workload {
   /** A smaller lag, as a share of the round, is within the error of the estimates. */
   private static final double MIN_GAIN_SHARE = 0.1;
 
+  /** A needless move of a whole cache costs little. At 0.04, slices start to oscillate. */
+  private static final double MIN_GAIN_SHARE_WITH_WHOLE_CACHE = 0.06;
+
   /**
    * Both workers hold a grant's states twice. A slice beyond this limit moves without its state.
    */
@@ -110,7 +113,11 @@ public final class SliceWorkload<M> implements Workload {
 
   @Override
   public long getMinGainNanos() {
-    return (long) (MIN_GAIN_SHARE * (double) (getElapsedNanos() + estimateRemainingNanos()));
+    double share =
+        scheduler.getState().job().transfersWholeCache()
+            ? MIN_GAIN_SHARE_WITH_WHOLE_CACHE
+            : MIN_GAIN_SHARE;
+    return (long) (share * (double) (getElapsedNanos() + estimateRemainingNanos()));
   }
 
   @Override

@@ -6,11 +6,13 @@ package io.stagger.worker.exact.map;
  * that are large enough to matter, and sparse.
  */
 final class StreamPolicy {
-  private static final int MAX_BATCH_COUNT = 4;
+  /** The maps of the other slices hide the transfer. */
+  private static final double STREAMED_SLICE_SHARE = 2 / 3.0;
+
   private static final long MIN_TABLE_BYTES = 4 << 20;
 
-  /** Four such batches of random keys have 1.7 times the rows of their sum. */
-  private static final double MAX_DENSITY = 1 / 3.0;
+  /** With random keys, both batches then have at most 1.4 times the rows of their sum. */
+  private static final double MAX_DENSITY = 0.75;
 
   private final long fullTableBytes;
 
@@ -27,7 +29,7 @@ final class StreamPolicy {
   boolean shouldStream(SliceBatch batch, int sliceCount) {
     double maxBytes = MAX_DENSITY * (double) fullTableBytes;
     if (maxBytes < MIN_TABLE_BYTES
-        || batch.getSlices().cardinality() != Math.ceilDiv(sliceCount, MAX_BATCH_COUNT)) {
+        || batch.getSlices().cardinality() != (int) (STREAMED_SLICE_SHARE * sliceCount)) {
       return false;
     }
     long tableBytes = batch.getSums().countValues() * Long.BYTES;
