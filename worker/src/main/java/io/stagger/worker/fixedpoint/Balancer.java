@@ -130,10 +130,11 @@ final class Balancer {
         .setIsSlow(isSlow());
   }
 
-  void planMoves() {
+  /** If the job {@code isEnding}, only the work of an unpublished unit is worth a move. */
+  void planMoves(boolean isEnding) {
     if (isSlow()) {
-      offerUnits();
-    } else if (loader.hasHomeIndex()) {
+      offerUnits(isEnding);
+    } else if (!isEnding && loader.hasHomeIndex()) {
       recallUnits();
     }
   }
@@ -155,7 +156,7 @@ final class Balancer {
   }
 
   /** The last unit of a slow worker stays, because its tasks measure the speed. */
-  private void offerUnits() {
+  private void offerUnits(boolean isEnding) {
     boolean isLeaving = isLeaving(grid.getLocalSlot());
     Map<Integer, Long> offeredCosts = new HashMap<>();
     for (HeldUnit unit : table.listUnits()) {
@@ -173,6 +174,7 @@ final class Balancer {
         if (offeredUnits.contains(unit)
             || refusedUnits.contains(unit)
             || !isMovable(unit)
+            || (isEnding && unit.phase != HeldUnit.Phase.UNPUBLISHED)
             || (!isLeaving && (peer.getIsSlow() || unit.cost == plannedCost))) {
           continue;
         }

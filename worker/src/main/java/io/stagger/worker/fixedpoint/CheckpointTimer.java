@@ -4,23 +4,24 @@ import io.stagger.transport.runtime.EventLoop;
 import java.time.Duration;
 
 /**
- * Decides when the next checkpoint is due. Each fault that discards values halves the delay of the
- * first checkpoint after it, and later delays equal the time since that fault, up to the interval.
- * So at any rate of faults, a stage soon commits at least half of its work between two of them.
+ * Decides when the next checkpoint is due. Each new attempt halves the delay of its first
+ * checkpoint, and later delays equal its age, up to the interval. So however short the attempts
+ * are, a stage soon commits at least half of their work. A takeover starts from backups, and needs
+ * no earlier checkpoint.
  */
 final class CheckpointTimer {
   private final EventLoop loop;
   private final long intervalNanos;
-  private long minDelayNanos;
-  private long faultNanos;
+  private final long minDelayNanos;
+  private final long startNanos;
   private long dueNanos;
 
   CheckpointTimer(EventLoop loop, Duration interval, int earlierAttemptCount) {
     this.loop = loop;
     intervalNanos = interval.toNanos();
     minDelayNanos = intervalNanos >> Math.min(earlierAttemptCount, Long.SIZE - 1);
-    faultNanos = loop.nanoTime();
-    dueNanos = faultNanos + minDelayNanos;
+    startNanos = loop.nanoTime();
+    dueNanos = startNanos + minDelayNanos;
   }
 
   boolean isDue() {
@@ -29,17 +30,11 @@ final class CheckpointTimer {
 
   void onSnapshotStarted() {
     long nowNanos = loop.nanoTime();
-    dueNanos = nowNanos + Math.clamp(nowNanos - faultNanos, minDelayNanos, intervalNanos);
+    dueNanos = nowNanos + Math.clamp(nowNanos - startNanos, minDelayNanos, intervalNanos);
   }
 
   /** A snapshot that cannot commit must not postpone the next one. */
   void onSnapshotAbandoned() {
     dueNanos = loop.nanoTime();
-  }
-
-  void onWorkersLost() {
-    minDelayNanos /= 2;
-    faultNanos = loop.nanoTime();
-    dueNanos = faultNanos + Math.min(dueNanos - faultNanos, minDelayNanos);
   }
 }

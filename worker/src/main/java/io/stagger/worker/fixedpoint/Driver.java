@@ -49,7 +49,7 @@ final class Driver
   private final Balancer balancer;
   private final EpochPlanner planner;
   private final Recovery recovery;
-  private final CheckpointTimer timer;
+
   private final EpochRoot root;
   private final Scheduler scheduler;
 
@@ -107,7 +107,7 @@ final class Driver
             onEvent);
     planner = new EpochPlanner(grid, job, links, board, exchange);
     recovery = new Recovery(grid, detector, links, board, planner, reassigns, this::startEpoch);
-    timer =
+    CheckpointTimer timer =
         new CheckpointTimer(
             loop, Duration.ofMillis(checkpointMillis), assignment.getEarlierAttemptCount());
     root =
@@ -232,9 +232,7 @@ final class Driver
         recovery.recordLoss(slot, current.getEpoch());
         resetSlot(slot);
       }
-      if (IntStream.of(lostSlots).anyMatch(slot -> !previous.isLeaving(slot))) {
-        timer.onWorkersLost();
-      }
+
       IntStream.of(current.listBoundSlots(previous)).forEach(this::resetSlot);
       board.markChanged();
       recovery.recoverIfResponsible();
@@ -351,9 +349,7 @@ final class Driver
   private void scheduleWork() {
     root.startCheckpointIfDue();
     if (!hasFixedRoundCount()) {
-      if (!runner.isAwaitingCertificate() || !table.hasReached(HeldUnit.Phase.READY)) {
-        balancer.planMoves();
-      }
+      balancer.planMoves(runner.isAwaitingCertificate());
       balancer.sendUnstartedUnits();
     }
     runner.advanceUnits();

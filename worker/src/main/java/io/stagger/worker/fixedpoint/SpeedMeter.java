@@ -2,6 +2,7 @@ package io.stagger.worker.fixedpoint;
 
 import io.stagger.worker.fixedpoint.proto.WorkerStatus;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Measures this worker's slowdown: the time of its recent tasks over the time that the median other
@@ -19,6 +20,9 @@ final class SpeedMeter {
 
   private static final double RECOVERY_THRESHOLD = 1.25;
 
+  /** Moving units away and back costs about this much, so a shorter slowdown is awaited. */
+  private static final double MIN_LOST_STEPS = 0.4;
+
   /** Shorter measurements show the operating system's time slices, and not a worker's speed. */
   private static final double MIN_WINDOW_NANOS = 50e6;
 
@@ -35,11 +39,16 @@ final class SpeedMeter {
   private final Grid grid;
   private final StatusBoard board;
   private final int threadCount;
+  private final long homeUnitCount;
   private final double[] classNanos = new double[CLASS_COUNT];
   private final double[] classWork = new double[CLASS_COUNT];
   private double actualNanos;
   private double expectedNanos;
   private double measuredNanos;
+
+  /** The thread time that this worker has lost since it last had the normal speed. */
+  private double lostNanos;
+
   private int sampleCount;
   private double taskNanos;
   private double slowdown = 1;
@@ -49,6 +58,10 @@ final class SpeedMeter {
     this.grid = grid;
     this.board = board;
     this.threadCount = threadCount;
+    homeUnitCount =
+        IntStream.of(grid.listUnits(grid.getLocalGroup()))
+            .filter(unit -> grid.getHome(unit) == grid.getLocalSlot())
+            .count();
   }
 
   void recordTask(int taskClass, long work, long taskDurationNanos) {
@@ -70,9 +83,13 @@ final class SpeedMeter {
     actualNanos = decay * actualNanos + nanos;
     expectedNanos = decay * expectedNanos + expected;
     measuredNanos += nanos / threadCount;
+    lostNanos = isSlow ? 0 : Math.max(0, lostNanos + nanos - RECOVERY_THRESHOLD * expected);
     if (++sampleCount > 1 && measuredNanos >= MIN_WINDOW_NANOS) {
       slowdown = actualNanos / expectedNanos;
-      isSlow = slowdown > (isSlow ? RECOVERY_THRESHOLD : SLOW_THRESHOLD);
+      isSlow =
+          isSlow
+              ? slowdown > RECOVERY_THRESHOLD
+              : slowdown > SLOW_THRESHOLD && lostNanos > MIN_LOST_STEPS * homeUnitCount * expected;
     }
   }
 
