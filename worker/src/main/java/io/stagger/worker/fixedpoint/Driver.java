@@ -86,7 +86,7 @@ final class Driver
 
     grid = new Grid(topology);
     board = new StatusBoard(grid, job);
-    links = new Links(grid, loop, channel, board, job.getMode() == ExchangeMode.MINIMA);
+    links = new Links(grid, loop, channel, board, job.getMode() == ExchangeMode.MINIMA, onEvent);
     inboxes =
         new Inboxes(grid.getUnitCount(), topology.getWorker(grid.getLocalSlot()).getMemoryBytes());
     table = new UnitTable(grid, links, board, context, assignment.getSource());
@@ -145,7 +145,8 @@ final class Driver
         WorkerStatus.newBuilder()
             .setResidual(runner.estimateResidual())
             .setBalance(links.getBalance())
-            .setIsCongested(inboxes.isCongested());
+            .setIsCongested(inboxes.isCongested())
+            .setHopNanos(scheduler.getHopNanos());
     balancer.addLoad(status);
     meter.addRates(status);
     return status.build();

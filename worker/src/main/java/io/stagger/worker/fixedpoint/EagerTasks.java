@@ -135,13 +135,17 @@ final class EagerTasks {
     return next != null;
   }
 
+  boolean hasSparseTasks() {
+    return job.getMode() == ExchangeMode.CHANGES;
+  }
+
   boolean isRunningSparseTask() {
     return sparseTaskCount > 0;
   }
 
   /** Starts one task for all units with urgent input, and returns whether there is such a unit. */
   boolean startSparseTasks() {
-    if (job.getMode() != ExchangeMode.CHANGES) {
+    if (!hasSparseTasks()) {
       return false;
     }
     List<Outbox> outboxes = table.listOutboxes();

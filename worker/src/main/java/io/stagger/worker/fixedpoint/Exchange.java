@@ -36,10 +36,14 @@ import org.jspecify.annotations.Nullable;
  * section on each link, so a move or a new worker needs no set-up.
  */
 final class Exchange {
-  private static final int MAX_FRAMES_IN_FLIGHT = 4;
 
   /** Less than this share of a lane's mean residual is not worth a frame. */
   private static final double MIN_RESIDUAL_SHARE = 1.0 / 64;
+
+  private static final double MIN_URGENT_SHARE = 1.0 / 8;
+
+  /** Hops are not evenly spaced, so a lane may get a frame this early. */
+  private static final double MIN_HOP_SHARE = 0.7;
 
   private static final int MAX_WITHHELD_PERIODS = 8;
 
@@ -65,14 +69,16 @@ final class Exchange {
 
     double flushResidual;
     boolean isEncoding;
-    int framesInFlight;
+
     int flushCount;
     long flushNanos;
+    long sendNanos;
     long frameBytes;
 
     Lane(int peer, long nowNanos) {
       this.peer = peer;
       flushNanos = nowNanos;
+      sendNanos = nowNanos;
     }
   }
 
@@ -99,6 +105,7 @@ final class Exchange {
   private @Nullable Routes laneRoutes;
   private int activeLaneCount = 1;
   private int encodingCount;
+  private boolean hasDeferredLane;
   private double encodingChange;
   private int batchCount;
   private long changeFrameCount;
@@ -265,13 +272,14 @@ final class Exchange {
    * Starts one task for at most {@code maxLaneCount} lanes, and returns whether any has changes. It
    * takes those with the greatest change times age for each byte.
    *
-   * @param periodNanos the usual time between two frames of a lane
+   * @param periodNanos the usual time between two such frames of a lane
+   * @param minAgeNanos the least time between them
    */
-  boolean startChangeFlush(int maxLaneCount, long periodNanos) {
+  boolean startChangeFlush(int maxLaneCount, long periodNanos, long minAgeNanos) {
     updatePendingChanges();
     long nowNanos = loop.nanoTime();
     double residual = job.getMode() == ExchangeMode.CHANGES ? board.getResidual() : 0;
-    double minChange = MIN_RESIDUAL_SHARE * residual / grid.getSlotCount() / lanes.size();
+    double minChange = MIN_RESIDUAL_SHARE * computeLaneResidual();
     List<Lane> candidates = new ArrayList<>();
     activeLaneCount = 0;
     for (Lane lane : lanes.values()) {
@@ -281,7 +289,7 @@ final class Exchange {
       }
       if (lane.pendingChange - lane.withheldChange > minChange || hasQueuedChanges(lane)) {
         activeLaneCount++;
-        if (isWritable(lane) && isAccepting(lane)) {
+        if (isWritable(lane) && isAccepting(lane) && isDue(lane, lane.flushNanos, minAgeNanos)) {
           candidates.add(lane);
         }
       }
@@ -296,56 +304,81 @@ final class Exchange {
         candidates.stream().limit(maxLaneCount).map(this::planChangeFlush).toList());
   }
 
-  private static boolean isWritable(Lane lane) {
-    return !lane.isEncoding && lane.framesInFlight < MAX_FRAMES_IN_FLIGHT;
+  /** The receiver's hops may be longer than {@code intervalNanos}. */
+  private boolean isDue(Lane lane, long lastNanos, long intervalNanos) {
+    long hopNanos = board.getWorkerStatus(lane.peer).getHopNanos();
+    boolean isDue =
+        loop.nanoTime() - lastNanos >= MIN_HOP_SHARE * (double) Math.max(intervalNanos, hopNanos);
+    hasDeferredLane |= !isDue;
+    return isDue;
+  }
+
+  /** Returns whether a lane with changes had to wait for its time since the last call. */
+  boolean takeDeferral() {
+    boolean result = hasDeferredLane;
+    hasDeferredLane = false;
+    return result;
+  }
+
+  private boolean isWritable(Lane lane) {
+    return !lane.isEncoding && links.isWritable(lane.peer);
   }
 
   /**
    * Starts one task for all lanes with urgent changes, and returns whether there is such a lane.
    */
-  boolean startUrgentFlush() {
+  boolean startUrgentFlush(long hopNanos) {
     if (job.getMode() != ExchangeMode.CHANGES) {
       return false;
     }
     Routes routes = updateLaneUnits();
-    Map<Lane, List<Flush.Forward>> forwards = new LinkedHashMap<>();
     List<Outbox> outboxes = table.listOutboxes();
     for (Lane lane : lanes.values()) {
+      lane.forwardedUnits.clear();
       lane.pendingChange = sumUrgentChanges(outboxes, lane.units);
-      if (isWritable(lane) && lane.pendingChange > 0) {
-        forwards.put(lane, new ArrayList<>());
-      }
     }
     for (int unit : inboxes.listUnits()) {
       Inbox inbox = inboxes.getInbox(unit);
       if (inbox.hasUrgentChanges() && isForwarded(unit)) {
         Lane lane = getLane(routes.getTarget(unit), unit);
-        if (isWritable(lane)) {
-          lane.pendingChange += inbox.getUrgentChange();
-          forwards
-              .computeIfAbsent(lane, _ -> new ArrayList<>())
-              .add(new Flush.Forward(inbox.takeUrgentChanges(), inbox.findCombiner()));
-        }
+        lane.forwardedUnits.add(unit);
+        lane.pendingChange += inbox.getUrgentChange();
       }
     }
-    List<Outlet> outlets = table.listUrgentOutlets();
-    long generation = links.getEpoch().getGeneration();
+    double minChange = MIN_URGENT_SHARE * computeLaneResidual();
     List<Plan> plans = new ArrayList<>();
-    forwards.forEach((lane, laneForwards) ->
-        plans.add(
-            new Plan(
-                lane,
-                new Flush(
-                    lane.sentLists,
-                    outlets,
-                    lane.units,
-                    laneForwards,
-                    generation,
-                    0,
-                    Flush.Kind.URGENT_CHANGES),
-                Frame.getDefaultInstance(),
-                lane.pendingChange)));
+    for (Lane lane : lanes.values()) {
+      if (lane.pendingChange > minChange
+          && isWritable(lane)
+          && isDue(lane, lane.sendNanos, hopNanos)) {
+        plans.add(planUrgentFlush(lane));
+      }
+    }
     return startFlushes(plans);
+  }
+
+  private double computeLaneResidual() {
+    return job.getMode() == ExchangeMode.CHANGES
+        ? board.getResidual() / grid.getSlotCount() / lanes.size()
+        : 0;
+  }
+
+  private Plan planUrgentFlush(Lane lane) {
+    List<Flush.Forward> forwards = new ArrayList<>();
+    for (int unit : lane.forwardedUnits) {
+      Inbox inbox = inboxes.getInbox(unit);
+      forwards.add(new Flush.Forward(inbox.takeUrgentChanges(), inbox.findCombiner()));
+    }
+    Flush flush =
+        new Flush(
+            lane.sentLists,
+            table.listUrgentOutlets(),
+            lane.units,
+            forwards,
+            links.getEpoch().getGeneration(),
+            0,
+            Flush.Kind.URGENT_CHANGES);
+    return new Plan(lane, flush, Frame.getDefaultInstance(), lane.pendingChange);
   }
 
   private static double sumUrgentChanges(List<Outbox> outboxes, int[] units) {
@@ -505,15 +538,8 @@ final class Exchange {
     if (hasAllChanges && (grid.getGroupCount() == 1 || !grid.isInLocalGroup(lane.peer))) {
       changeFrameCount++;
     }
-    lane.framesInFlight++;
-    links.send(
-        lane.peer,
-        message,
-        payload,
-        () -> {
-          lane.framesInFlight--;
-          onEvent.run();
-        });
+    lane.sendNanos = loop.nanoTime();
+    links.sendInWindow(lane.peer, message, payload);
   }
 
   /** Returns the change that running tasks have taken from the inboxes and outboxes. */

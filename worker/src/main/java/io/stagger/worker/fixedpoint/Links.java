@@ -6,12 +6,24 @@ import io.stagger.worker.fixedpoint.proto.Message;
 import io.stagger.worker.runtime.Channel;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Sends messages in the current epoch, with the epoch and the statuses that each peer lacks. */
 final class Links {
   private static final ByteBuffer NO_PAYLOAD = ByteBuffer.allocate(0);
+
+  /** A link has at most 32 frames in flight, and fewer if they are large. */
+  private static final int BYTES_PER_ACKNOWLEDGEMENT = 1 << 20;
+
+  private static final int MIN_MESSAGE_BYTES = BYTES_PER_ACKNOWLEDGEMENT / 16;
+  private static final int MAX_PENDING_ACKNOWLEDGEMENTS = 2;
+  private static final double HOPS_PER_STATUS = 10;
+
+  /** No frames carry the speeds of the workers while they open their units. */
+  private static final double HOPS_PER_FIRST_STATUS = 3;
+
+  private static final double HOPS_PER_AWAITED_STATUS = 1.5;
 
   private final Grid grid;
   private final EventLoop loop;
@@ -21,8 +33,11 @@ final class Links {
   private final long[] sentEpochIds;
   private final long[] lastSendNanos;
 
-  /** The peers that have yet to receive a message without a body. */
-  private final BitSet unconfirmedPeers = new BitSet();
+  /** For each peer, the size of what it was sent since the last request for an acknowledgement. */
+  private final long[] unconfirmedBytes;
+
+  private final int[] pendingAcknowledgements;
+  private final Runnable onWritable;
 
   private Epoch epoch = Epoch.getDefaultInstance();
   private @Nullable Routes routes;
@@ -35,7 +50,9 @@ final class Links {
       EventLoop loop,
       Channel<Message> channel,
       StatusBoard board,
-      boolean countsMessages) {
+      boolean countsMessages,
+      Runnable onWritable) {
+    this.onWritable = onWritable;
     this.countsMessages = countsMessages;
     this.grid = grid;
     this.loop = loop;
@@ -45,6 +62,8 @@ final class Links {
     Arrays.fill(sentEpochIds, -1);
     lastSendNanos = new long[sentEpochIds.length];
     Arrays.fill(lastSendNanos, loop.nanoTime());
+    unconfirmedBytes = new long[sentEpochIds.length];
+    pendingAcknowledgements = new int[sentEpochIds.length];
   }
 
   Epoch getEpoch() {
@@ -96,34 +115,66 @@ final class Links {
     }
   }
 
-  /**
-   * Sends the status to each neighbor that lacks it and has had no message for {@code minAgeNanos}.
-   * Returns whether one has to wait for that time.
-   */
-  boolean sendStatus(long minAgeNanos, Runnable onDelivered) {
-    boolean isDeferred = false;
-    long nowNanos = loop.nanoTime();
-    for (int peer : listNeighbors()) {
-      if (!board.hasUnsentStatus(peer)
-          || unconfirmedPeers.get(peer)
-          || !grid.getPlacement().isLive(peer)) {
-        continue;
-      }
-      if (nowNanos - lastSendNanos[peer] < minAgeNanos) {
-        isDeferred = true;
-        continue;
-      }
-      unconfirmedPeers.set(peer);
-      send(
-          peer,
-          Message.newBuilder(),
-          NO_PAYLOAD,
-          () -> {
-            unconfirmedPeers.clear(peer);
-            onDelivered.run();
-          });
+  /** Returns whether {@code peer} has received enough of what {@link #sendInWindow} has sent. */
+  boolean isWritable(int peer) {
+    return pendingAcknowledgements[peer] < MAX_PENDING_ACKNOWLEDGEMENTS;
+  }
+
+  /** An acknowledgement costs as much as a small frame, so only some messages request one. */
+  void sendInWindow(int peer, Message.Builder message, ByteBuffer payload) {
+    unconfirmedBytes[peer] += Math.max(MIN_MESSAGE_BYTES, payload.remaining());
+    if (unconfirmedBytes[peer] < BYTES_PER_ACKNOWLEDGEMENT) {
+      send(peer, message, payload, null);
+      return;
     }
-    return isDeferred;
+    unconfirmedBytes[peer] = 0;
+    pendingAcknowledgements[peer]++;
+    send(
+        peer,
+        message,
+        payload,
+        () -> {
+          if (pendingAcknowledgements[peer]-- == MAX_PENDING_ACKNOWLEDGEMENTS) {
+            onWritable.run();
+          }
+        });
+  }
+
+  /**
+   * Returns the time until {@code peer} should get another message. Its last one must be {@code
+   * hopCount} hops old, of this worker's {@code hopNanos} or of its own if those are longer.
+   */
+  long computeDelay(int peer, long hopNanos, double hopCount) {
+    long intervalNanos = Math.max(hopNanos, board.getWorkerStatus(peer).getHopNanos());
+    return lastSendNanos[peer] + (long) (hopCount * (double) intervalNanos) - loop.nanoTime();
+  }
+
+  /**
+   * Sends the status to each neighbor that lacks it and has had no message for some hops. Returns
+   * the time until the next one is due, if any is.
+   */
+  OptionalLong sendStatus(long hopNanos, boolean isStarting) {
+    int reducer = board.getRoutes().getRelay(epoch.getRoot());
+    long minDelayNanos = Long.MAX_VALUE;
+    for (int peer : listNeighbors()) {
+      if (board.hasUnsentStatus(peer) && isWritable(peer) && grid.getPlacement().isLive(peer)) {
+        // The root's estimate ends the job.
+        boolean isAwaited = peer == epoch.getRoot() || peer == reducer;
+        long delayNanos =
+            computeDelay(
+                peer,
+                hopNanos,
+                isAwaited
+                    ? HOPS_PER_AWAITED_STATUS
+                    : isStarting ? HOPS_PER_FIRST_STATUS : HOPS_PER_STATUS);
+        if (delayNanos <= 0) {
+          sendInWindow(peer, Message.newBuilder(), NO_PAYLOAD);
+        } else {
+          minDelayNanos = Math.min(minDelayNanos, delayNanos);
+        }
+      }
+    }
+    return minDelayNanos == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(minDelayNanos);
   }
 
   @SuppressWarnings("ReferenceEquality")

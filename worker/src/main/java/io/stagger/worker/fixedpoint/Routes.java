@@ -34,6 +34,11 @@ final class Routes {
     return firstHops[getTarget(unit)];
   }
 
+  /** Returns the slot of this group that is {@code target} or relays to it. */
+  int getRelay(int target) {
+    return firstHops[target];
+  }
+
   /** Returns the other slots of this group, and those of other groups to which this one relays. */
   int[] listNeighbors() {
     int localSlot = grid.getLocalSlot();

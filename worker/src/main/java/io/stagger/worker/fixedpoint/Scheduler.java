@@ -21,12 +21,10 @@ final class Scheduler {
   private static final int DEFAULT_HOPS_PER_STEP = 8;
 
   /** A thread without a dense task has time for this many times as many hops. */
-  private static final int IDLE_HOP_FACTOR = 4;
+  private static final int IDLE_HOP_FACTOR = 2;
 
-  /** The limits of the time between two messages to one neighbor, while there is news. */
+  /** The least time between two hops, however short the tasks are. */
   private static final long MIN_INTERVAL_NANOS = 500_000;
-
-  private static final long MAX_STATUS_INTERVAL_NANOS = 25_000_000;
 
   /** Limits how often one kind of work is looked for, and skips the search if nothing is new. */
   private final class Throttle {
@@ -61,6 +59,7 @@ final class Scheduler {
   private final Runnable onTimer;
   private final int flushesPerStep;
   private final int hopsPerStep;
+  private final int idleHopFactor;
   private final Throttle sparseTasks;
   private final Throttle urgentFlushes;
   private final Throttle idleFlushes;
@@ -70,6 +69,10 @@ final class Scheduler {
   private double flushCredit;
 
   private long eventCount;
+
+  /** Whether no unit needed a dense task when a thread was last free. */
+  private boolean isIdle;
+
   private boolean hasNewUrgentChanges;
   private OptionalLong wakeUpNanos = OptionalLong.empty();
 
@@ -101,6 +104,7 @@ final class Scheduler {
         TuningSwitches.parseCount(switches, "flushes-per-step", DEFAULT_FLUSHES_PER_STEP, 1, 64);
     hopsPerStep =
         TuningSwitches.parseCount(switches, "hops-per-step", DEFAULT_HOPS_PER_STEP, 1, 64);
+    idleHopFactor = TuningSwitches.parseCount(switches, "idle-hop-factor", IDLE_HOP_FACTOR, 1, 64);
     sparseTasks = new Throttle();
     urgentFlushes = new Throttle();
     idleFlushes = new Throttle();
@@ -134,18 +138,23 @@ final class Scheduler {
     return Math.max(MIN_INTERVAL_NANOS, estimateStepNanos() / countPerStep);
   }
 
+  /** Returns the time between two hops of this worker. */
+  long getHopNanos() {
+    return computeInterval(isIdle ? hopsPerStep * idleHopFactor : hopsPerStep);
+  }
+
   void startTasks() {
     while (executor.hasFreeThread() && startTask()) {
       // Each iteration occupies one thread.
     }
-    // Other schedules need no status once their units have published, and send it with reports.
-    if (links.getEpoch().getId() >= 0
-        && (isEager() || !table.hasReached(HeldUnit.Phase.PUBLISHED))) {
-      long intervalNanos =
-          Math.min(MAX_STATUS_INTERVAL_NANOS, computeInterval(hopsPerStep / 2 + 1));
-      if (links.sendStatus(intervalNanos, onTimer)) {
-        wakeUpIn(intervalNanos);
-      }
+    // Other schedules send the status with the messages of each step.
+    if (links.getEpoch().getId() >= 0 && isEager()) {
+      links.sendStatus(getHopNanos(), !loader.hasHomeIndex()).ifPresent(this::wakeUpIn);
+    }
+    if (exchange.takeDeferral()) {
+      // The search that has found the lane counts as new, so that it is repeated.
+      eventCount++;
+      wakeUpIn(getHopNanos());
     }
   }
 
@@ -176,15 +185,20 @@ final class Scheduler {
             (int) flushCredit,
             Math.ceilDiv(exchange.getActiveLaneCount(), executor.getThreadCount()));
     flushCredit -= laneCount;
-    if ((laneCount > 0 && exchange.startChangeFlush(laneCount, flushNanos))
-        || tasks.startDenseTask(estimateStepNanos())) {
+    if (laneCount > 0 && exchange.startChangeFlush(laneCount, flushNanos, 0)) {
       return true;
     }
-    long hopNanos = computeInterval(hopsPerStep * IDLE_HOP_FACTOR);
+    isIdle = !tasks.startDenseTask(estimateStepNanos());
+    if (!isIdle) {
+      return true;
+    }
+    long hopNanos = getHopNanos();
+    // Without sparse tasks, every change is urgent.
+    long minFlushNanos = tasks.hasSparseTasks() ? flushNanos : hopNanos;
     return startHop(hopNanos)
         || (reductions.tryAcquire(hopNanos) && tasks.startReduction())
-        || (idleFlushes.tryAcquire(computeInterval(2 * flushesPerStep))
-            && exchange.startChangeFlush(Integer.MAX_VALUE, flushNanos));
+        || (idleFlushes.tryAcquire(minFlushNanos / 2)
+            && exchange.startChangeFlush(Integer.MAX_VALUE, flushNanos, minFlushNanos));
   }
 
   private boolean startHop(long intervalNanos) {
@@ -196,7 +210,7 @@ final class Scheduler {
     }
     boolean isDue = urgentFlushes.tryAcquire(hasNewUrgentChanges ? 0 : intervalNanos);
     hasNewUrgentChanges = false;
-    return isDue && exchange.startUrgentFlush();
+    return isDue && exchange.startUrgentFlush(intervalNanos);
   }
 
   private void wakeUpIn(long delayNanos) {

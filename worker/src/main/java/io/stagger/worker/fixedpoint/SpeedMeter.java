@@ -16,12 +16,17 @@ final class SpeedMeter {
   private static final int CLASS_COUNT = 4;
 
   /** A worker becomes slow above the first slowdown, and stays so down to the second. */
-  private static final double SLOW_THRESHOLD = 1.6;
+  private static final double SLOW_THRESHOLD = 1.8;
 
-  private static final double RECOVERY_THRESHOLD = 1.25;
+  private static final double RECOVERY_THRESHOLD = 1.3;
 
   /** Moving units away and back costs about this much, so a shorter slowdown is awaited. */
-  private static final double MIN_LOST_STEPS = 0.4;
+  private static final double MIN_LOST_STEPS = 0.5;
+
+  /** After a shorter slowdown, the next one must lose twice as much time. */
+  private static final double MIN_SLOW_STEPS = 4;
+
+  private static final double WINDOW_STEPS = 0.75;
 
   /** Shorter measurements show the operating system's time slices, and not a worker's speed. */
   private static final double MIN_WINDOW_NANOS = 50e6;
@@ -49,6 +54,8 @@ final class SpeedMeter {
   /** The thread time that this worker has lost since it last had the normal speed. */
   private double lostNanos;
 
+  private double minLostSteps = MIN_LOST_STEPS;
+  private double slowNanos;
   private int sampleCount;
   private double taskNanos;
   private double slowdown = 1;
@@ -79,17 +86,27 @@ final class SpeedMeter {
     if (expected == 0) {
       return;
     }
-    double decay = Math.max(MIN_DECAY_PER_TASK, Math.exp(-nanos / threadCount / MIN_WINDOW_NANOS));
+    double stepNanos = expected * (double) homeUnitCount;
+    double windowNanos = Math.max(MIN_WINDOW_NANOS * threadCount, WINDOW_STEPS * stepNanos);
+    double decay = Math.max(MIN_DECAY_PER_TASK, Math.exp(-nanos / windowNanos));
     actualNanos = decay * actualNanos + nanos;
     expectedNanos = decay * expectedNanos + expected;
     measuredNanos += nanos / threadCount;
     lostNanos = isSlow ? 0 : Math.max(0, lostNanos + nanos - RECOVERY_THRESHOLD * expected);
-    if (++sampleCount > 1 && measuredNanos >= MIN_WINDOW_NANOS) {
-      slowdown = actualNanos / expectedNanos;
-      isSlow =
-          isSlow
-              ? slowdown > RECOVERY_THRESHOLD
-              : slowdown > SLOW_THRESHOLD && lostNanos > MIN_LOST_STEPS * homeUnitCount * expected;
+    if (++sampleCount == 1 || measuredNanos < MIN_WINDOW_NANOS) {
+      return;
+    }
+    slowdown = actualNanos / expectedNanos;
+    if (!isSlow) {
+      isSlow = slowdown > SLOW_THRESHOLD && lostNanos > minLostSteps * stepNanos;
+      slowNanos = 0;
+      return;
+    }
+    slowNanos += nanos;
+    if (slowdown < RECOVERY_THRESHOLD) {
+      isSlow = false;
+      boolean wasBrief = slowNanos < MIN_SLOW_STEPS * stepNanos;
+      minLostSteps = wasBrief ? Math.min(MIN_SLOW_STEPS, 2 * minLostSteps) : MIN_LOST_STEPS;
     }
   }
 

@@ -202,7 +202,10 @@ final class StatusBoard {
       sentVersions[peer] = localVersion;
     } else {
       message.setGroupStatus(createGroupStatus());
-      message.setWorkerStatus(WorkerStatus.newBuilder().setIsCongested(status.getIsCongested()));
+      message.setWorkerStatus(
+          WorkerStatus.newBuilder()
+              .setIsCongested(status.getIsCongested())
+              .setHopNanos(status.getHopNanos()));
       sentVersions[peer] = groupVersion;
     }
   }

@@ -151,7 +151,7 @@ class GridExchangeTest {
     fixture.harness.getProcess(4).resume();
     fixture.harness.getSimulator().runFor(Duration.ofNanos(50_000));
 
-    assertThat(IntStream.of(frameCounts).max().orElseThrow()).isBetween(1, 4);
+    assertThat(IntStream.of(frameCounts).max().orElseThrow()).isBetween(1, 32);
     fixture.awaitCertifiedRanks();
   }
 
