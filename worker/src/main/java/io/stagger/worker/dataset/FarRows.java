@@ -1,14 +1,15 @@
 package io.stagger.worker.dataset;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
  * The far edges of a unit, in a stable order by target.
  *
  * @param values the value of each edge, with the sign bit set at the end of a row
- * @param targets the target of each row, in the first {@code rowCount} entries
+ * @param targetBytes the section of the rows' targets
  */
-record FarRows(int[] values, long[] targets, int rowCount) {
+record FarRows(int[] values, MemorySegment targetBytes, int rowCount) {
   private static final int MAX_DIGIT_BITS = 12;
 
   /**
@@ -38,8 +39,15 @@ record FarRows(int[] values, long[] targets, int rowCount) {
       words = sortByDigit(input, count, shift, digitBits, spareWords);
       spareWords = input;
     }
-    return new FarRows(
-        values, spareWords, unpackWords(words, count, valueBits, values, spareWords));
+    return createRows(values, words, unpackWords(words, count, valueBits, values));
+  }
+
+  private static FarRows createRows(int[] values, long[] rowTargets, int rowCount) {
+    Varints.Writer output = new Varints.Writer();
+    for (int row = 0; row < rowCount; row++) {
+      output.writeVarint(rowTargets[row] - (row == 0 ? 0 : rowTargets[row - 1]));
+    }
+    return new FarRows(values, output.toSegment(), rowCount);
   }
 
   /** A rank has at most 31 bits, so it fits in a word beside any value. */
@@ -48,7 +56,7 @@ record FarRows(int[] values, long[] targets, int rowCount) {
     for (int edge = 0; edge < count; edge++) {
       targets[edge] = Arrays.binarySearch(distinctTargets, targets[edge]);
     }
-    return new FarRows(
+    return createRows(
         sortEdges(targets, values, count).values, distinctTargets, distinctTargets.length);
   }
 
@@ -65,16 +73,18 @@ record FarRows(int[] values, long[] targets, int rowCount) {
     return output;
   }
 
-  /** Returns the row count. Has no branch on the end of a row, which is unpredictable. */
-  private static int unpackWords(
-      long[] words, int count, int valueBits, int[] values, long[] rowTargets) {
+  /**
+   * Returns the row count, and stores the rows' targets at the start of {@code words}. Has no
+   * branch on the end of a row, which is unpredictable.
+   */
+  private static int unpackWords(long[] words, int count, int valueBits, int[] values) {
     int rowCount = 0;
     for (int edge = 0; edge < count; edge++) {
       long target = words[edge] >>> valueBits;
       long nextTarget = edge + 1 < count ? words[edge + 1] >>> valueBits : target + 1;
       int endsRow = (int) ((target - nextTarget) >>> 63);
       values[edge] = (int) (words[edge] - (target << valueBits)) | endsRow << 31;
-      rowTargets[rowCount] = target;
+      words[rowCount] = target;
       rowCount += endsRow;
     }
     return rowCount;

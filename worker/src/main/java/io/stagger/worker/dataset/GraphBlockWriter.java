@@ -94,7 +94,7 @@ public final class GraphBlockWriter {
   }
 
   private MemorySegment writeBlock(FarRows farRows, SegmentAllocator allocator) {
-    MemorySegment targetBytes = encodeTargets(farRows);
+    MemorySegment targetBytes = farRows.targetBytes();
     MemorySegment idBytes = IdCodec.encodeIds(edges.ids());
     BlockHeader header =
         new BlockHeader(
@@ -120,16 +120,6 @@ public final class GraphBlockWriter {
     header.sliceSection(block, Section.FAR_TARGETS).copyFrom(targetBytes);
     header.sliceSection(block, Section.IDS).copyFrom(idBytes);
     return block;
-  }
-
-  private static MemorySegment encodeTargets(FarRows farRows) {
-    Varints.Writer output = new Varints.Writer();
-    long previousTarget = 0;
-    for (int row = 0; row < farRows.rowCount(); row++) {
-      output.writeVarint(farRows.targets()[row] - previousTarget);
-      previousTarget = farRows.targets()[row];
-    }
-    return output.toSegment();
   }
 
   /** Returns the near sources in stored order. The far edges write to the rest of the array. */

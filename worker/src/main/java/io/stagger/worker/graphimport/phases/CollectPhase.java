@@ -30,7 +30,7 @@ final class CollectPhase implements Phase {
   /** For each id range: an id array, then for each id its claimed index plus 1, or 0. */
   static final int REQUESTS = 0;
 
-  /** For each chunk of {@link #CHUNK_EDGE_COUNT} edges: the targets' numbers, then any weights. */
+  /** For each chunk of {@link #CHUNK_EDGE_COUNT} edges: their count and the targets' numbers. */
   static final int TARGETS = 1;
 
   /**
@@ -40,7 +40,21 @@ final class CollectPhase implements Phase {
    */
   static final int SOURCES = 2;
 
+  /** For each chunk of a weighted graph, its weights. */
+  static final int WEIGHTS = 3;
+
   static final int CHUNK_EDGE_COUNT = 1 << 13;
+
+  /** The number of each source and of each edge's target, and the id with each number. */
+  private record NumberedIds(int[] sources, int[] targets, long[] ids) {
+    /** Also releases the targets of {@code runs}. */
+    static NumberedIds numberIds(EdgeRuns runs) {
+      IdTable table = new IdTable(runs.runCount + runs.getEdgeCount() / 8);
+      int[] targets = table.addIds(runs.targets, runs.getEdgeCount());
+      runs.targets = new long[0];
+      return new NumberedIds(table.addIds(runs.sources, runs.runCount), targets, table.listIds());
+    }
+  }
 
   private final RangePlan plan;
   private final IntFunction<InputRange> pages;
@@ -82,11 +96,12 @@ final class CollectPhase implements Phase {
     IdPool pool = plan.createPool();
     EdgeRuns runs = readOrderedRuns(pool, context);
     checkOutDegrees(runs, pool);
-    IdTable table = new IdTable(runs.runCount + runs.getEdgeCount() / 8);
-    int[] targets = table.addIds(runs.targets, runs.getEdgeCount());
-    int[] sources = table.addIds(runs.sources, runs.runCount);
-    writeTargets(targets, runs, context);
-    long[] ids = table.listIds();
+    writeWeights(runs, context);
+    NumberedIds numbered = NumberedIds.numberIds(runs);
+    int[] targets = numbered.targets;
+    int[] sources = numbered.sources;
+    long[] ids = numbered.ids;
+    writeTargets(targets, context);
     int[] order = pool.computeOrder(ids, ids.length);
     long[] sortedIds = Permutations.gatherLongs(ids, order);
     int[] rangeOffsets = plan.readRanges(pool).findOffsets(sortedIds);
@@ -157,14 +172,22 @@ final class CollectPhase implements Phase {
     }
   }
 
-  private static void writeTargets(int[] targets, EdgeRuns runs, TaskContext context) {
+  /** Also releases the weights, because one vertex may have far more edges than a range should. */
+  private static void writeWeights(EdgeRuns runs, TaskContext context) {
+    PieceWriter writer = new PieceWriter();
+    for (int from = 0; runs.weighted && from < runs.getEdgeCount(); from += CHUNK_EDGE_COUNT) {
+      writer
+          .writeDoubles(runs.weights, from, Math.min(runs.getEdgeCount(), from + CHUNK_EDGE_COUNT))
+          .flushPiece(context, WEIGHTS, from / CHUNK_EDGE_COUNT);
+    }
+    runs.weights = new double[0];
+  }
+
+  private static void writeTargets(int[] targets, TaskContext context) {
     PieceWriter writer = new PieceWriter();
     for (int from = 0; from < targets.length; from += CHUNK_EDGE_COUNT) {
       int to = Math.min(targets.length, from + CHUNK_EDGE_COUNT);
       writer.writeNumber(to - from).writeInts(targets, from, to);
-      if (runs.weighted) {
-        writer.writeDoubles(runs.weights, from, to);
-      }
       writer.flushPiece(context, TARGETS, from / CHUNK_EDGE_COUNT);
     }
   }

@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Assembles the edges of one unit from its slices and from the chunks of their targets. */
 record UnitReader(RangePlan plan, UnitCut cut, int unit) {
-  private static final int COLUMN_COUNT = 3;
+  private static final int COLUMN_COUNT = 4;
 
-  /** Returns equally many inputs for the slices, for their ranges' indexes and for the chunks. */
+  /**
+   * Returns equally many inputs for the slices, their ranges' indexes, the targets and the weights.
+   */
   List<InputRange> listInputs() {
     int firstSlice = cut.firstSlices()[unit];
     int endSlice = cut.firstSlices()[unit + 1];
@@ -28,7 +30,8 @@ record UnitReader(RangePlan plan, UnitCut cut, int unit) {
     return Stream.of(
             cut.listPieces(unit, ResolvePhase.NAME, ResolvePhase.SLICES, firstSlice, endSlice),
             cut.listPieces(unit, ResolvePhase.NAME, ResolvePhase.VERTEX_BY_NUMBER, 0, 1),
-            cut.listPieces(unit, CollectPhase.NAME, CollectPhase.TARGETS, firstChunk, endChunk))
+            cut.listPieces(unit, CollectPhase.NAME, CollectPhase.TARGETS, firstChunk, endChunk),
+            cut.listPieces(unit, CollectPhase.NAME, CollectPhase.WEIGHTS, firstChunk, endChunk))
         .flatMap(List::stream)
         .toList();
   }
@@ -78,6 +81,7 @@ record UnitReader(RangePlan plan, UnitCut cut, int unit) {
   /** The first chunk may start before the unit's edges, and the last may end after them. */
   private void readChunks(TaskContext context, long[] targets, double @Nullable [] weights) {
     Iterator<Piece> tables = listPieces(context, 1).iterator();
+    Iterator<Piece> weightChunks = listPieces(context, 3).iterator();
     long[] numbers = new long[CHUNK_EDGE_COUNT];
     double[] chunkWeights = new double[weights == null ? 0 : CHUNK_EDGE_COUNT];
     long[] vertexByNumber = new long[0];
@@ -97,7 +101,7 @@ record UnitReader(RangePlan plan, UnitCut cut, int unit) {
       int count = Math.min(chunkCount - from, targets.length - edge);
       gatherVertices(vertexByNumber, numbers, from, targets, edge, count);
       if (weights != null) {
-        reader.readDoubles(chunkWeights, 0, chunkCount);
+        new PieceReader(weightChunks.next()).readDoubles(chunkWeights, 0, chunkCount);
         System.arraycopy(chunkWeights, from, weights, edge, count);
       }
       edge += count;

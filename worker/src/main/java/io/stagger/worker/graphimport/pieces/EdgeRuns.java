@@ -61,6 +61,20 @@ public final class EdgeRuns {
     hasSingleEdges = false;
   }
 
+  /**
+   * Returns {@code run} with at most {@code maxCount} of its edges, from the one at {@code from}.
+   */
+  EdgeRuns copyPartOfRun(int run, int from, int maxCount) {
+    int edgeCount = Math.min(maxCount, getDegree(run) - from);
+    EdgeRuns part = new EdgeRuns(weighted, 1, edgeCount);
+    part.runCount = 1;
+    part.sources[0] = sources[run];
+    part.offsets[1] = edgeCount;
+    part.keys = hasKeys() ? new long[] {keys[run]} : keys;
+    copyEdges(offsets[run] + from, part, 0, edgeCount);
+    return part;
+  }
+
   /** Returns a copy of the runs at the indexes in {@code order}, each of which occurs once. */
   public EdgeRuns reorderRuns(int[] order) {
     EdgeRuns result = new EdgeRuns(weighted, 0, getEdgeCount());

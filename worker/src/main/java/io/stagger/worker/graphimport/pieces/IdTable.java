@@ -1,5 +1,7 @@
 package io.stagger.worker.graphimport.pieces;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /** Numbers the distinct id handles in the order of their first occurrence. */
@@ -21,7 +23,7 @@ public final class IdTable {
   public IdTable(int expectedIdCount) {
     int slotCount = 4 * Integer.highestOneBit(Math.clamp(expectedIdCount, BATCH_ID_COUNT, 1 << 28));
     slots = new int[slotCount];
-    ids = new long[slotCount / 2 + 1];
+    ids = new long[slotCount / 4 + 1];
     shift = Long.numberOfLeadingZeros(slotCount - 1);
   }
 
@@ -29,7 +31,8 @@ public final class IdTable {
   public int[] addIds(long[] values, int count) {
     int[] numbers = new int[count];
     for (int from = 0; from < count; from += BATCH_ID_COUNT) {
-      if (idCount + BATCH_ID_COUNT >= ids.length) {
+      ids = LongArrays.grow(ids, idCount + BATCH_ID_COUNT + 1);
+      if (idCount + BATCH_ID_COUNT > slots.length / 2) {
         growSlots();
       }
       addBatch(values, from, Math.min(count, from + BATCH_ID_COUNT), numbers);
@@ -88,8 +91,10 @@ public final class IdTable {
   }
 
   private void growSlots() {
-    slots = new int[Math.multiplyExact(2, slots.length)];
-    ids = Arrays.copyOf(ids, slots.length / 2 + 1);
+    int slotCount = Math.multiplyExact(2, slots.length);
+    // The collector may reclaim the old slots to make room for the new ones.
+    slots = IntArrays.EMPTY_ARRAY;
+    slots = new int[slotCount];
     shift--;
     for (int entry = 1; entry <= idCount; entry++) {
       int slot = hashId(ids[entry]);

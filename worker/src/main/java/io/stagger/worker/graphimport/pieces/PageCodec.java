@@ -5,21 +5,27 @@ import io.stagger.worker.pipeline.TaskContext;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * Encodes a range of {@link EdgeRuns} as a self-contained <em>page</em>. A target is stored as its
- * difference to its source. A page with string ids lists each of them once, and stores their
- * indexes in that list as if they were integer ids.
+ * Encodes a range of {@link EdgeRuns} as a <em>page</em>. A target is stored as its difference to
+ * its source. A page with string ids lists each of them once, and stores their indexes in that list
+ * as if they were integer ids.
  */
 public final class PageCodec {
   private static final int KEYS_FLAG = 1;
   private static final int SINGLE_EDGES_FLAG = 2;
-  private static final int STORED_PAGE_EDGE_COUNT = 1 << 15;
+
+  /** The page's only run continues the last run of the previous page. */
+  private static final int CONTINUATION_FLAG = 4;
+
+  private static final int MAX_PAGE_EDGE_COUNT = 1 << 15;
 
   /** The integers that stand for the ids of a page. */
   private record Columns(long[] sources, int firstSource, long[] targets, int firstTarget) {}
 
   private final IdPool pool;
+  private final PieceWriter pageWriter = new PieceWriter();
   private final long[] block = new long[PieceWriter.BLOCK_VALUE_COUNT];
 
   /** The string ids of the current page. */
@@ -35,6 +41,11 @@ public final class PageCodec {
   }
 
   public PieceWriter writePage(EdgeRuns runs, int fromRun, int toRun, PieceWriter writer) {
+    return writePage(runs, fromRun, toRun, 0, writer);
+  }
+
+  private PieceWriter writePage(
+      EdgeRuns runs, int fromRun, int toRun, int flags, PieceWriter writer) {
     int fromEdge = runs.offsets[fromRun];
     int toEdge = runs.offsets[toRun];
     int runCount = toRun - fromRun;
@@ -42,7 +53,9 @@ public final class PageCodec {
         .writeNumber(toEdge - fromEdge)
         .writeNumber(runCount)
         .writeNumber(
-            (runs.hasKeys() ? KEYS_FLAG : 0) | (runs.hasSingleEdges ? SINGLE_EDGES_FLAG : 0));
+            flags
+                | (runs.hasKeys() ? KEYS_FLAG : 0)
+                | (runs.hasSingleEdges ? SINGLE_EDGES_FLAG : 0));
     if (pool instanceof TextIdPool text) {
       pageIdCount = 0;
       pageIndexes = IntArrays.grow(pageIndexes, text.getIdCount());
@@ -64,26 +77,38 @@ public final class PageCodec {
 
   /** Writes all runs to partition 0 of {@code output}, in pages that stay in the CPU cache. */
   public void storeRuns(EdgeRuns runs, TaskContext context, int output) {
-    PieceWriter writer = new PieceWriter();
-    for (int start = 0, end = 1; end <= runs.runCount; end++) {
-      if (end == runs.runCount
-          || runs.offsets[end] - runs.offsets[start] >= STORED_PAGE_EDGE_COUNT) {
-        writePage(runs, start, end, writer).flushPiece(context, output, 0);
-        start = end;
-      }
-    }
+    writePages(runs, 0, runs.runCount, page -> page.flushPiece(context, output, 0));
   }
 
-  /** Writes the runs of each range as one page to that partition of {@code output}. */
+  /** Writes the runs of each range to that partition of {@code output}. */
   public void partitionRuns(
       EdgeRuns runs, int[] rangeByRun, int rangeCount, TaskContext context, int output) {
     int[] offsets = Permutations.computeGroupOffsets(rangeByRun, rangeCount);
     EdgeRuns sorted = runs.sortByGroup(rangeByRun, offsets);
-    PieceWriter writer = new PieceWriter();
     for (int range = 0; range < rangeCount; range++) {
-      if (offsets[range] < offsets[range + 1]) {
-        writePage(sorted, offsets[range], offsets[range + 1], writer)
-            .flushPiece(context, output, range);
+      int partition = range;
+      writePages(
+          sorted,
+          offsets[range],
+          offsets[range + 1],
+          page -> page.flushPiece(context, output, partition));
+    }
+  }
+
+  private void writePages(EdgeRuns runs, int fromRun, int toRun, Consumer<PieceWriter> flushPage) {
+    for (int start = fromRun, end; start < toRun; start = end) {
+      long edgeLimit = (long) runs.offsets[start] + MAX_PAGE_EDGE_COUNT;
+      end = runs.offsets[toRun] <= edgeLimit ? toRun : start + 1;
+      while (end < toRun && runs.offsets[end + 1] <= edgeLimit) {
+        end++;
+      }
+      if (runs.offsets[end] <= edgeLimit) {
+        flushPage.accept(writePage(runs, start, end, pageWriter));
+        continue;
+      }
+      for (int from = 0; from < runs.getDegree(start); from += MAX_PAGE_EDGE_COUNT) {
+        EdgeRuns part = runs.copyPartOfRun(start, from, MAX_PAGE_EDGE_COUNT);
+        flushPage.accept(writePage(part, 0, 1, from == 0 ? 0 : CONTINUATION_FLAG, pageWriter));
       }
     }
   }
@@ -218,7 +243,8 @@ public final class PageCodec {
     if (runs.weighted) {
       reader.readDoubles(runs.weights, fromEdge, toEdge);
     }
-    runs.runCount = toRun;
+    runs.runCount = (flags & CONTINUATION_FLAG) != 0 ? fromRun : toRun;
+    runs.offsets[runs.runCount] = toEdge;
   }
 
   /** Replaces each entry of a range of {@code indexes} by the entry of {@code values} at it. */

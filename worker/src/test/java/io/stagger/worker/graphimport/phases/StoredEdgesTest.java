@@ -96,6 +96,24 @@ class StoredEdgesTest {
     assertThat(fixture.importGraph().metadata().edgeCount()).isEqualTo(2L * rows.size() - 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesSourcesWhoseEdgesFillSeveralPages(boolean textIds) {
+    List<Row> rows =
+        IntStream.range(0, 140_000)
+            .mapToObj(
+                edge -> new Row("" + (edge % 7 == 0 ? edge : edge % 5 / 3), "" + edge / 3, edge))
+            .toList();
+    PipelineFixture fixture = new PipelineFixture().addRows(SplitKind.EDGES, rows, 2);
+    fixture.textIds = textIds;
+    fixture.weighted = true;
+    fixture.tuning.put("partitioner", "cluster");
+
+    assertEquals(
+        rows.stream().map(Row::formatLine).sorted().toList(),
+        fixture.importGraph().listEdgeLines());
+  }
+
   @Test
   void storesListedVerticesWithoutAnyEdge() {
     for (String partitioner : List.of("auto", "cluster")) {
