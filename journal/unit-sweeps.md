@@ -56,6 +56,34 @@ Each row below changes one thing in some version of that design:
 **Extraction was not built.** Its model counted 10 steps, but not the 16 rounds of label propagation, each of which is a hop. It would replace 55 fast hops by about 28,
 and add units with their own maps, moves and recovery. It is the next thing to try where a hop takes more than 0.2 steps, as the last column shows.
 
+A single solver for all slow vertices would need no labels and about 12 hops. Units would send it their slow edges and urgent rows. It would return the inflow of each target, with an equal credit
+for the row that it has served, so a stale copy of the edges could only cost time. At 187 million edges it would receive 20 MB and push a million edges 15 times in each round: about 3.5 s by arithmetic,
+which is no less than 60 paced hops. It needs several solvers, and so the labels.
+
+In barrier mode, the root decides for all units whether a step is sparse. When each unit decided, nearly every step waited for some dense task: 29 steps of time in the model against 16,
+and 5.0 to 5.3 s against 3.2 to 3.7 s on four real workers.
+
+## Real runs
+
+Iterate seconds on a stored `web` graph of 80 million edges, on four warm one-core workers, alternating with the lockstep runtime, which commit 15800a80 still has.
+
+| Job | Lockstep | Eager |
+|---|--:|--:|
+| PageRank | 2.8-3.1 | 2.4-3.0 |
+| PageRank, damping 0.95 | 4.9, 5.0 | 3.6, 4.6 |
+| `--sync barrier` | 3.0, 3.3 | 3.2-3.7, in a later series |
+| `--rounds 10` | 1.9, 2.1 | 1.9, 2.0 |
+| `bfs` | 2.3, 2.9 | 1.8, 3.0 |
+
+A first job is slower. With `--local` on four cores, three alternating runs against 9d369297 iterated for 0.56-0.62 s against 0.28-0.36 s on 80,000 edges, 1.2-1.3 s against 0.8-0.9 s on cnr-2000,
+and 1.6-1.7 s against 1.1-1.3 s on 20 million edges. C2 took 40% of the CPU time of the last, for many short loops that it compiles twice each. C1 alone took 1.2-1.5 s.
+Excluding all but the kernels from C2, lower thresholds and less unrolling each changed the time by less than its scatter.
+
+## Checkpoints keep their ids
+
+A checkpoint of values alone would save nothing for dense ids, half for hashed ones and six sevenths for URLs. But `job result --round latest` must then join them with the dataset,
+in a lease that pins it, in the coordinator or in every client. That was not built. Commit 90cb6a94 has the block format, `ValueCheckpoint`.
+
 ## The kernel
 
 Sweeps copy a tile of rows from the mapping to arrays. That costs 0.13 to 0.18 ns an edge, and keeps segment accessors, which are slow before C2, out of the loops.

@@ -67,10 +67,6 @@ public final class KatzCentrality implements FixedPointAlgorithm {
       return tolerance;
     }
 
-    public boolean isContraction() {
-      return true;
-    }
-
     public boolean isLinear() {
       return true;
     }

@@ -95,11 +95,6 @@ record PageRankJob(LargeGraphSummary graph, double damping, double tolerance, in
   }
 
   @Override
-  public boolean isContraction() {
-    return true;
-  }
-
-  @Override
   public boolean isLinear() {
     return true;
   }

@@ -3,6 +3,7 @@ package io.stagger.worker.fixedpoint;
 import static java.util.Objects.requireNonNullElse;
 
 import io.stagger.api.graph.GraphBlockCodec;
+import io.stagger.api.result.ResultCodec;
 import io.stagger.storage.BlockContent;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
@@ -15,7 +16,6 @@ import io.stagger.worker.fixedpoint.unit.Section;
 import io.stagger.worker.fixedpoint.unit.SourceIndex;
 import io.stagger.worker.fixedpoint.unit.Unit;
 import io.stagger.worker.fixedpoint.unit.UnitJob;
-import io.stagger.worker.fixedpoint.unit.ValueCheckpoint;
 import io.stagger.worker.runtime.PartitionLoader;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.StageBlocks;
@@ -347,7 +347,7 @@ final class UnitLoader {
                     opened.setValues(
                         content.decodeVerified(block ->
                             job.getJob()
-                                .decodeResult(ValueCheckpoint.decodeValues(block, position))
+                                .decodeResult(ResultCodec.decode(block).get(position).values())
                                 .clone()));
           }
           onEvent.run();

@@ -30,10 +30,6 @@ final class InboundLists {
     }
   }
 
-  boolean hasTargetList(int source) {
-    return source == Section.EXPLICIT || lists.containsKey(source);
-  }
-
   /** Returns the local index of each position of {@code section}, or null if it is explicit. */
   int @Nullable [] findTargets(Section section) {
     checkUnit(section);

@@ -1,8 +1,8 @@
 package io.stagger.worker.fixedpoint.unit;
 
+import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.fixedpoint.VertexProgram;
 import io.stagger.api.result.ResultPart;
-import io.stagger.api.result.ResultValues;
 import io.stagger.worker.dataset.GraphBlock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -97,10 +97,6 @@ public final class Unit {
     lists.addTargetList(list);
   }
 
-  public boolean hasTargetList(int source) {
-    return lists.hasTargetList(source);
-  }
-
   /** Queues changes or minima for the next task. */
   public void queueSection(Section section) {
     inbox.addSection(section);
@@ -135,7 +131,7 @@ public final class Unit {
     return inbox.getUrgentChange();
   }
 
-  /** Returns the size of the sections that wait for a dense task or for {@link #applySections}. */
+  /** Returns the size of the sections that wait for a dense task. */
   public long getQueuedBytes() {
     return inbox.getOtherByteCount();
   }
@@ -183,8 +179,7 @@ public final class Unit {
     remainingChange = change;
   }
 
-  /** Decodes all queued sections, which bounds the memory of a unit that needs no dense task. */
-  public void applySections() {
+  private void applySections() {
     List<Section> sections = inbox.takeSections();
     combineSections(sections);
     if (!sections.isEmpty()) {
@@ -469,15 +464,11 @@ public final class Unit {
     format.readValues(input, inboundOffset, getState().getInbound(), count);
   }
 
-  /** Checks and converts a copy of the values, for a checkpoint. Thread-safe. */
-  public ResultValues encodeValues(double[] frozenValues) {
-    ValueChecks.checkValues(job.getJob(), block, frozenValues);
-    return job.getJob().encodeResult(frozenValues);
-  }
-
-  /** As {@link #encodeValues}, with the ids that a final result needs. */
+  /** Checks and converts a copy of the values, and adds their ids. Thread-safe. */
   public ResultPart toResultPart(double[] frozenValues) {
+    FixedPointJob definition = job.getJob();
+    ValueChecks.checkValues(definition, block, frozenValues);
     return new ResultPart.Table(
-        job.getJob().getResultName(), block.readIds(), encodeValues(frozenValues));
+        definition.getResultName(), block.readIds(), definition.encodeResult(frozenValues));
   }
 }

@@ -224,13 +224,9 @@ final class UnitGrid {
     }
   }
 
-  /** Returns all values as doubles, through a checkpoint block. */
   double[] readValues() {
-    MemorySegment block =
-        ValueCheckpoint.encodeBlock(
-            units.stream().map(unit -> unit.encodeValues(unit.copyValues())).toList());
-    return Arrays.stream(allUnits)
-        .mapToObj(unit -> ValueCheckpoint.decodeValues(block, unit))
+    return units.stream()
+        .map(unit -> unit.toResultPart(unit.copyValues()).values())
         .flatMapToDouble(values -> Arrays.stream(convertValues(values)))
         .toArray();
   }

@@ -83,7 +83,8 @@ class UnitPropertyTest {
 
     assertThat(errorBound).isLessThan(1e-6);
     long stepWork = grid.units.stream().mapToLong(Unit::getDenseWork).sum();
-    assertThat(grid.totalWork).isLessThan(grid.stepCount * stepWork * 2 / 3);
+    // Dense tasks alone need the work of about 140 steps.
+    assertThat(grid.totalWork).isLessThan(40 * stepWork);
   }
 
   @ParameterizedTest

@@ -1,0 +1,88 @@
+package io.stagger.worker.fixedpoint.unit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stagger.algorithms.graph.BreadthFirstSearch;
+import io.stagger.algorithms.graph.PageRank;
+import io.stagger.api.JobParameters;
+import io.stagger.api.fixedpoint.FixedPointAlgorithm;
+import io.stagger.worker.dataset.StoredGraphMetadata;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OutboxTest {
+  private static final int[] ALL_UNITS = IntStream.range(0, 8).toArray();
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final EdgeList edges = EdgeList.generateWeb(random, 20_000, false);
+  private final StoredGraphMetadata graph = edges.cutUnits(random, ALL_UNITS.length);
+
+  private UnitJob createJob(FixedPointAlgorithm algorithm, Map<String, String> parameters) {
+    return UnitJob.create(algorithm, new JobParameters(parameters, Map.of()), graph, Map.of());
+  }
+
+  private List<Unit> openUnits(UnitJob job) {
+    return Arrays.stream(ALL_UNITS)
+        .mapToObj(unit -> job.openUnit(unit, edges.encodeUnit(graph, unit), Map.of()))
+        .toList();
+  }
+
+  @Test
+  void concurrentAddsAndDrainsLoseNoChange() {
+    UnitJob job = createJob(new PageRank(), Map.of());
+    List<Unit> units = openUnits(job);
+    SourceIndex index = SourceIndex.derive(job, 0, units);
+    Outbox outbox = index.createOutbox();
+    Queue<Section> sections = new ConcurrentLinkedQueue<>();
+    int repetitionCount = 20;
+
+    IntStream.range(0, repetitionCount * units.size())
+        .parallel()
+        .forEach(task -> {
+          SourceIndex.Rows rows = index.getRows(task % units.size());
+          double[] changes = new double[rows.positions().length];
+          Arrays.fill(changes, 1);
+          outbox.addRows(rows, 0, changes, 0, changes.length, task % 3 == 0);
+          sections.addAll(
+              task % 2 == 0
+                  ? outbox.drainSections(ALL_UNITS, 0)
+                  : outbox.drainUrgentSections(ALL_UNITS));
+        });
+    while (outbox.getPendingChange() > 0) {
+      sections.addAll(outbox.drainSections(ALL_UNITS, 0));
+    }
+
+    SectionCodec codec = SectionCodec.getThreadInstance();
+    double sentChange = 0;
+    for (Section section : sections) {
+      int count = codec.decodeEntries(section, null);
+      sentChange += Arrays.stream(codec.getValues(), 0, count).sum();
+    }
+    int rowCount = units.stream().mapToInt(unit -> unit.getBlock().getFarRowCount()).sum();
+    assertThat(sentChange).isEqualTo((double) repetitionCount * rowCount);
+  }
+
+  @Test
+  void minimaAreSentOnceAndAConvergedUnitNeedsNoTask() {
+    UnitJob job = createJob(new BreadthFirstSearch(), Map.of("source", "1"));
+    Unit unit = openUnits(job).getFirst();
+    Outbox outbox = SourceIndex.derive(job, 0, List.of(unit)).createOutbox();
+    double[] aggregates = unit.publishValues(outbox).aggregates();
+    while (unit.needsDenseTask(outbox.getPendingChange(0), 1)) {
+      unit.runTask(aggregates, 1, List.of(outbox), outbox);
+    }
+    assertThat(outbox.drainSections(ALL_UNITS, 0)).isNotEmpty();
+
+    unit.runTask(aggregates, 1, List.of(outbox), outbox);
+    assertThat(unit.getLastWork()).isZero();
+    unit.publishValues(outbox);
+
+    assertThat(outbox.drainSections(ALL_UNITS, 0)).isEmpty();
+  }
+}
