@@ -6,7 +6,7 @@ A page-level worker has 512 million edges, 20 million vertices, 4 cores and 16 G
 Block 1 has `int` global indexes, and must be decoded to the heap before a sweep, so a standby cannot take a unit without rebuilding it.
 Import, the fixed-point runtime and membership are about to be rewritten side by side, and all three depend on what is stored.
 
-`io.stagger.worker.dataset` has the code, and its Javadoc the byte layout. No job writes the format yet, so it can change until a release does.
+`io.stagger.worker.dataset` has the code, and its Javadoc the byte layout. It can change until a release writes it.
 Figures marked *measured* are thread CPU time on one core of a heavily loaded Xeon with 2 MiB of L2 cache. All others are arithmetic.
 
 ## Decisions
@@ -160,7 +160,7 @@ The `random` shape has 0.8, and needs 14 GB for its maps. Admission must count r
 | Block 2: role `graph`, one manifest entry a unit, the home first among its holders | Import: `UnitEdges`, `GraphBlockWriter`. It checks the 1 GiB limit. | Iteration: `GraphBlock`. Joins and export: `readIds`. Repair: opaque bytes. |
 | Metadata 2, in `Manifest.metadata` | Import | Iteration and joins. Coordinators do not parse it. |
 | `Manifest.estimate` | Import, from counted vertices, edges and far rows, with a formula that the runtime owns and puts in the `dataset` package | Admission |
-| Joined values: `encodeVertexValues`, unchanged | Join, or import for a warm start | Iteration |
+| Joined values: `encodeVertexValues`, unchanged | Join | Iteration |
 | Index maps, extracted units, out-edge indexes for sparse tasks | Iteration, in memory | Iteration |
 | Checkpoint | Iteration | Recovery, and export of a running job |
 | Final result: `ResultCodec` tables with ids, unchanged, so it outlives its dataset | Iteration | Export |

@@ -22,6 +22,9 @@ public final class SplitTable {
   private static final int SPLITS_PER_THREAD = 8;
   private static final long MAX_SPLIT_BYTES = 128 << 20;
 
+  /** A split of an upload is in memory while it is read, and takes at most this part of it. */
+  private static final int MEMORY_DIVISOR = 16;
+
   /** Adjacent {@code ranges} of one input, which the first worker of {@code slot} can read. */
   public record Split(List<FileRange> ranges, int slot) {
     public int getInputIndex() {
@@ -42,10 +45,16 @@ public final class SplitTable {
   public SplitTable(InputListing listing, List<WorkerInfo> firstWorkers) {
     this.listing = listing;
     for (int slot = 0; slot < firstWorkers.size(); slot++) {
+      int threadCount = Math.max(1, firstWorkers.get(slot).getThreadCount());
+      long maxBytes =
+          Math.clamp(
+              firstWorkers.get(slot).getMemoryBytes() / threadCount / MEMORY_DIVISOR,
+              1,
+              MAX_SPLIT_BYTES);
       long splitCount =
           Math.max(
-              (long) SPLITS_PER_THREAD * Math.max(1, firstWorkers.get(slot).getThreadCount()),
-              Math.ceilDiv(listing.getAssignedBytes(slot), MAX_SPLIT_BYTES));
+              (long) SPLITS_PER_THREAD * threadCount,
+              Math.ceilDiv(listing.getAssignedBytes(slot), maxBytes));
       for (List<FileRange> run : listing.listRuns(slot, splitCount)) {
         splits.add(new Split(run, slot));
       }
