@@ -3,6 +3,8 @@
 **Problem.** A k-means round sums 2,000 rows of 257 longs (4 MB) from every worker, with each point counted once, while slices move
 and reducers pause or die.
 
+The totals have since moved to the roots: see [exact-round-sharding](exact-round-sharding.md).
+
 ## Options
 
 Only the last one was built. The others were rejected on estimates.

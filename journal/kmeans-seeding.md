@@ -42,3 +42,19 @@ The third existed only because the horizon depends on the total inertia.
 | One round, with weights bounded by norms | Not built. It needs about 5k candidates, and works only for data around the origin. |
 
 The gain in wall time was not measured by itself. Well-separated data took three rounds instead of five.
+
+## Intervals over the workers
+
+At k = 50,000 and 768 dimensions, every worker received about 177,000 candidates, used the first 110,000 or so, and compared each with every earlier seed.
+That grows with k squared, and more workers do not help.
+
+A round now replays one interval of time. The partitions send only its candidates, each with its distance to the full batches of the earlier intervals.
+The model keeps the next event of each rejected candidate, without its coordinates. A worker compares only an interval's events with each other.
+
+| Three workers of one thread, 400,000 points, on a busy machine | Rounds | Replay on each worker | Seeding in all |
+|---|--:|--:|--:|
+| One replay (two runs) | 2 | 9.5 and 12.0 s | 12.4 and 14.8 s |
+| Intervals of 19,764 events (one run) | 7 | 5.2 s, of which 1.9 s in the first, cold interval | 11.2 s |
+
+The other 3.4 s of products are now spread over the cluster. The seeds were identical at k = 50,000, and identical to release 9d369297 at k = 21,000.
+Shorter intervals lose on an estimate: each round waits for the slowest worker's replay. The gain at 250 workers is not measured, and is probably only 2 to 3 s.

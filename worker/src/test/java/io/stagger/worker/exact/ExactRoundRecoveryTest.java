@@ -2,19 +2,25 @@ package io.stagger.worker.exact;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.api.result.ResultCodec;
 import io.stagger.simulation.SimulatedProcess;
 import io.stagger.simulation.Simulator;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.SyncMode;
 import io.stagger.worker.exact.ExactScenario.Delivery;
 import io.stagger.worker.exact.proto.ExactMessage.BodyCase;
+import io.stagger.worker.exact.proto.RoundMetadata;
 import io.stagger.worker.node.StageHarness;
 import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.runtime.proto.StealMessage;
 import io.stagger.worker.stage.Placement;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -181,6 +187,31 @@ class ExactRoundRecoveryTest {
     assertThat(scenario.deliveries)
         .filteredOn(delivery -> delivery.channel() == Envelope.Channel.EXCHANGE)
         .allMatch(delivery -> delivery.message().getSenderRound() >= committedRound);
+  }
+
+  @Test
+  void resumesFromACheckpointOfFormatVersion1() {
+    ExactScenario scenario = new ExactScenario(5, 4, 8);
+    HashChainJob job = new HashChainJob(8, true);
+    ByteBuffer model = job.encodeModel(scenario.getReferenceModel(5));
+    Manifest.Builder checkpoint =
+        Manifest.newBuilder()
+            .setSequence(5)
+            .setMetadata(
+                RoundMetadata.newBuilder().setFormatVersion(1).setRound(5).build().toByteString());
+    checkpoint
+        .addEntriesBuilder()
+        .setRole(ResultCodec.ROLE)
+        .setBlock(scenario.harness.storeBlock(ResultCodec.encode(List.of()), 0, 1));
+    checkpoint
+        .addEntriesBuilder()
+        .setRole("model")
+        .setBlock(scenario.harness.storeBlock(MemorySegment.ofBuffer(model), 0, 1));
+
+    scenario.startAttempt(Optional.of(checkpoint.build()));
+    scenario.finishAndVerify();
+
+    assertThat(scenario.taskCounts.get("map")).isEqualTo(4 * 64 * 4);
   }
 
   static LongStream listSeeds() {

@@ -37,6 +37,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -147,19 +148,26 @@ final class ExactScenario {
 
   /** Starts an attempt, from the last commit of the previous attempt if there is one. */
   void startAttempt() {
+    startAttempt(
+        harness.listCommits().reversed().stream().findFirst().map(StageHarness.Commit::manifest));
+  }
+
+  void startAttempt(Optional<Manifest> checkpoint) {
     StageAssignment.Builder template =
         StageAssignment.newBuilder()
             .setKind(StageKind.STAGE_KIND_ITERATE)
             .setSpec(spec)
             .setSource(dataset);
-    if (!harness.listCommits().isEmpty()) {
-      template.setCheckpoint(harness.listCommits().getLast().manifest());
-    }
+    checkpoint.ifPresent(template::setCheckpoint);
     harness.startAttempt(template, ObservedStage::new);
   }
 
   void runUntilRound(int round) {
     harness.runUntil(() -> newestRound >= round);
+  }
+
+  Model getReferenceModel(int round) {
+    return referenceModels.get(round);
   }
 
   int getNewestRound() {
