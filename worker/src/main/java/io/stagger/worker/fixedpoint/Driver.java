@@ -349,7 +349,7 @@ final class Driver
 
   private void scheduleWork() {
     root.startCheckpointIfDue();
-    if (!hasFixedRoundCount()) {
+    if (!hasFixedRoundCount() && !links.getEpoch().getForbidsMoves()) {
       balancer.planMoves(runner.isAwaitingCertificate());
       balancer.sendUnstartedUnits();
     }

@@ -8,6 +8,7 @@ import io.stagger.worker.fixedpoint.proto.Epoch;
 import io.stagger.worker.fixedpoint.proto.Progress;
 import io.stagger.worker.fixedpoint.unit.ExchangeMode;
 import io.stagger.worker.fixedpoint.unit.UnitJob;
+import io.stagger.worker.fixedpoint.unit.UnitTotals;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.TuningSwitches;
 import java.util.BitSet;
@@ -149,6 +150,27 @@ final class EpochPlanner {
       next.setConstantTotals(TotalsCodec.encodeTotals(requireNonNull(board.findGlobalTotals())));
     }
     return addSlots(next, excludedSlots);
+  }
+
+  /**
+   * Omits the claims and the reduction with which {@code next} would start, if it can. It follows a
+   * complete epoch of one task for each unit, which has left {@code taskTotals}.
+   */
+  void simplifyStep(Epoch.Builder next, UnitTotals taskTotals) {
+    Epoch current = links.getEpoch();
+    Placement placement = grid.getPlacement();
+    if (next.getContent() == Epoch.Content.CHANGES) {
+      next.setPublishedTotals(TotalsCodec.encodeTotals(taskTotals));
+    }
+    next.setKeepsOwners(
+        current.getForbidsMoves()
+            && current.getPlacementEpoch() == next.getPlacementEpoch()
+            && current.getExcludedSlotsList().equals(next.getExcludedSlotsList()));
+    next.setForbidsMoves(
+        board.copySlowSlots().isEmpty()
+            && IntStream.range(0, grid.getSlotCount()).noneMatch(placement::isLeaving)
+            && next.getMovedUnitsList().stream()
+                .allMatch(unit -> next.getExcludedSlotsList().contains(grid.getHome(unit))));
   }
 
   private Epoch.Builder addSlots(Epoch.Builder epoch, BitSet excludedSlots) {

@@ -50,6 +50,7 @@ final class EpochRoot {
     @Nullable JobSummary summary;
     OptionalDouble taskEstimate = OptionalDouble.empty();
     double taskResidual;
+    @Nullable UnitTotals taskTotals;
     boolean needsExactEpochs;
     boolean needsSparseTasks;
 
@@ -156,6 +157,7 @@ final class EpochRoot {
             estimate -> {
               target.taskEstimate = OptionalDouble.of(estimate.errorBound());
               target.taskResidual = sum.residual();
+              target.taskTotals = sum;
               target.needsSparseTasks =
                   report.getUrgentResidual() > MIN_SPARSE_SHARE * sum.residual();
               finishStep(target);
@@ -439,6 +441,9 @@ final class EpochRoot {
     if (content == Epoch.Content.CHANGES) {
       next.setHasSparseTasks(target.needsSparseTasks)
           .setSendsUrgentChanges(target.epoch.getHasSparseTasks());
+    }
+    if (target.taskTotals != null) {
+      planner.simplifyStep(next, target.taskTotals);
     }
     epochStarter.accept(next.build());
   }

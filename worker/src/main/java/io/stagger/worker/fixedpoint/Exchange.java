@@ -208,19 +208,21 @@ final class Exchange {
       return false;
     }
     // Each worker starts with its next slot, so that no receiver gets all first frames.
-    Lane next =
+    List<Lane> ready =
         lanes.values().stream()
             .filter(lane -> !lane.isEncoding)
             .filter(lane -> !lane.batches.isEmpty() || readyUnits.containsKey(lane))
-            .min(
+            .sorted(
                 Comparator.comparingInt(lane ->
                     Math.floorMod(lane.peer - grid.getLocalSlot() - 1, grid.getSlotCount())))
-            .orElse(null);
-    if (next == null) {
-      return false;
-    }
+            .toList();
+    // Urgent changes take less time than the start of a task.
+    int laneCount = links.getEpoch().getSendsUrgentChanges() ? ready.size() : 1;
     return startFlushes(
-        List.of(planCountedFlush(next, readyUnits.getOrDefault(next, IntList.of()))));
+        ready.stream()
+            .limit(laneCount)
+            .map(lane -> planCountedFlush(lane, readyUnits.getOrDefault(lane, IntList.of())))
+            .toList());
   }
 
   private Plan planCountedFlush(Lane lane, IntList forwardedUnits) {

@@ -110,6 +110,9 @@ final class UnitRunner {
     totalsOutboxes.clear();
     frozenUnits.clear();
     publishedTotals = null;
+    if (epoch.hasPublishedTotals()) {
+      setPublishedTotals(TotalsCodec.decodeTotals(epoch.getPublishedTotals()));
+    }
     awaitsCertificate = epoch.getSnapshot() == Epoch.Snapshot.FINAL && !table.isExcluded();
   }
 
@@ -171,6 +174,9 @@ final class UnitRunner {
       writer.queueUnits(epoch, List.copyOf(frozenUnits), report.getToken());
       totalsOutboxes.clear();
       frozenUnits.clear();
+      if (epoch.hasPublishedTotals()) {
+        return;
+      }
     } else if (kind == Report.Kind.RESIDUAL) {
       exchange.takeByteCounts(report);
     } else {

@@ -126,6 +126,7 @@ final class UnitTable {
             || grid.getPlacement().getBindingEpoch(localSlot) > epoch.getPlacementEpoch();
     Map<Integer, Claims.Builder> claimsByPeer = new HashMap<>();
     for (HeldUnit unit : units) {
+      boolean wasOwned = unit.isOwned();
       unit.claimedRank = computeRank(unit);
       unit.owner = HeldUnit.Owner.UNDECIDED;
       unit.phase = HeldUnit.Phase.UNPUBLISHED;
@@ -135,16 +136,22 @@ final class UnitTable {
       unit.residual = Double.POSITIVE_INFINITY;
       if (isExcluded || excludedSlots.get(unit.otherHolder)) {
         decideOwner(unit, !isExcluded);
+      } else if (epoch.getKeepsOwners()) {
+        decideOwner(unit, wasOwned);
       } else if (unit.claimedRank > 0) {
         claimsByPeer
             .computeIfAbsent(unit.otherHolder, _ -> Claims.newBuilder())
             .putRanks(unit.index, unit.claimedRank);
       }
     }
+    if (epoch.getKeepsOwners() && countOwnedUnits() > 0) {
+      // The frames of the counted exchange spread the epoch.
+      return;
+    }
     for (int peer : grid.listSlots(grid.getLocalGroup())) {
       if (peer != localSlot && grid.getPlacement().isLive(peer)) {
         Message.Builder message = Message.newBuilder();
-        if (!isExcluded) {
+        if (!isExcluded && !epoch.getKeepsOwners()) {
           message.setClaims(claimsByPeer.getOrDefault(peer, Claims.newBuilder()));
         }
         links.send(peer, message);
