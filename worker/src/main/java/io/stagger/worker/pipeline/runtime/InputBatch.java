@@ -64,6 +64,11 @@ final class InputBatch {
     }
   }
 
+  /** The fetcher's times of the first request and the last reply. */
+  long requestNanos;
+
+  long replyNanos;
+
   private final List<MergedRange> mergedRanges = new ArrayList<>();
   private final Map<InputRange, MergedRange> mergedByRange = new HashMap<>();
 

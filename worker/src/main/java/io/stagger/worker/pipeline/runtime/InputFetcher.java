@@ -1,5 +1,6 @@
 package io.stagger.worker.pipeline.runtime;
 
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.pipeline.Piece;
 import io.stagger.worker.pipeline.proto.FetchMessage;
 import io.stagger.worker.pipeline.proto.FetchReply;
@@ -40,6 +41,7 @@ final class InputFetcher {
 
   private record Request(InputBatch batch, int slot, List<Part> parts) {}
 
+  private final EventLoop loop;
   private final Topology topology;
   private final Channel<FetchMessage> channel;
   private final Consumer<LostOutputs> onLost;
@@ -48,7 +50,12 @@ final class InputFetcher {
   private final Map<Long, Request> requests = new HashMap<>();
   private long nextRequestId;
 
-  InputFetcher(Topology topology, Channel<FetchMessage> channel, Consumer<LostOutputs> onLost) {
+  InputFetcher(
+      EventLoop loop,
+      Topology topology,
+      Channel<FetchMessage> channel,
+      Consumer<LostOutputs> onLost) {
+    this.loop = loop;
     this.topology = topology;
     this.channel = channel;
     this.onLost = onLost;
@@ -56,6 +63,8 @@ final class InputFetcher {
 
   void addBatch(InputBatch batch) {
     batches.add(batch);
+    batch.requestNanos = loop.nanoTime();
+    batch.replyNanos = batch.requestNanos;
     requestMissing(batch);
   }
 
@@ -112,6 +121,7 @@ final class InputFetcher {
                 .add(piece));
     if (reply.getIsLast()) {
       requests.remove(requestId);
+      request.batch.replyNanos = loop.nanoTime();
       endRequest(request);
       acceptPieces(
           request, reply.getLostTasksList().stream().map(TaskKey::of).collect(Collectors.toSet()));

@@ -1,5 +1,6 @@
 package io.stagger.worker.pipeline.runtime;
 
+import io.stagger.worker.pipeline.proto.TaskTimes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,46 +14,68 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives free threads the tasks that would end last. A task that has not started moves, and one that
- * has started runs twice.
+ * has started runs twice. A task stays if its worker would take longer to send the input than to
+ * run it, which is measured by running one such task of each phase twice.
  */
 final class LoadBalancer {
-  /** A task's time on another worker over its usual time, since it fetches its input first. */
+  /** A task must be able to end this much sooner elsewhere, since its estimates are inexact. */
   private static final double MOVE_FACTOR = 1.3;
 
-  private static final double MOVE_NANOS = (double) Duration.ofMillis(10).toNanos();
+  private static final Duration MIN_GAIN = Duration.ofMillis(10);
   private static final double MAX_SLOWDOWN = 8;
 
   /** {@code victim} has {@code entry}, which ends in about {@code remainingNanos}. */
   private record Candidate(SlotQueue victim, SlotQueue.Entry entry, double remainingNanos) {}
 
   private static final class PhaseTotals {
-    /** Includes the waits for inputs. */
-    double nanos;
-
     double threadNanos;
     double weight;
     int taskCount;
+    double fetchNanos;
+    int fetchCount;
+    boolean hasProbe;
 
-    /** Returns the share of {@code task} in the totals. A small task has fixed costs. */
-    double computeShare(PlannedTask task) {
-      return Math.max(1.0 / taskCount, (double) task.weight() / weight);
+    /** Returns 0 until a task has ended. A small task has fixed costs. */
+    double estimateThreadNanos(PlannedTask task) {
+      return taskCount == 0
+          ? 0
+          : threadNanos * Math.max(1.0 / taskCount, (double) task.weight() / weight);
+    }
+
+    double estimateFetchNanos() {
+      return fetchNanos / Math.max(1, fetchCount);
     }
   }
 
+  private final double minGainNanos;
   private final Map<Integer, PhaseTotals> totalsByPhase = new HashMap<>();
 
-  /** Learns from a task that {@code queue} has just ended, after {@code threadNanos} of work. */
-  void recordTask(SlotQueue queue, SlotQueue.Entry entry, long threadNanos, long nowNanos) {
-    PhaseTotals totals =
-        totalsByPhase.computeIfAbsent(entry.task.key().phase(), _ -> new PhaseTotals());
-    totals.nanos +=
-        (double) Math.max(threadNanos, entry.isStarted ? nowNanos - entry.startNanos : 0);
-    totals.threadNanos += (double) threadNanos;
-    totals.weight += (double) entry.task.weight();
+  /** The sender's part of the fastest transfer of a moved task's input. */
+  private double sendNanosPerByte = Double.POSITIVE_INFINITY;
+
+  /** A worker may delay its reports by {@code reportDelay}. */
+  LoadBalancer(Duration reportDelay) {
+    minGainNanos = (double) MIN_GAIN.plus(reportDelay).toNanos();
+  }
+
+  /** Learns from a {@code task} that {@code queue} has ended, with input from {@code holder}. */
+  void recordTask(SlotQueue queue, PlannedTask task, @Nullable SlotQueue holder, TaskTimes times) {
+    PhaseTotals totals = getTotals(task);
+    totals.threadNanos += (double) times.getThreadNanos();
+    totals.weight += (double) task.weight();
     totals.taskCount++;
-    double expectedNanos = totals.threadNanos * totals.computeShare(entry.task);
-    if (expectedNanos > MOVE_NANOS) {
-      double slowdown = Math.clamp((double) threadNanos / expectedNanos, 1, MAX_SLOWDOWN);
+    if (times.hasFetchNanos() && holder != null && !holder.equals(queue)) {
+      double nanosPerByte = (double) times.getFetchNanos() / (double) task.pieceBytes();
+      sendNanosPerByte = Math.min(sendNanosPerByte, nanosPerByte / 2 / holder.slowdown);
+    } else if (times.hasFetchNanos()) {
+      totals.fetchNanos += (double) times.getFetchNanos();
+      totals.fetchCount++;
+    }
+    queue.lastEndedPhase = task.key().phase();
+    double expectedNanos = totals.estimateThreadNanos(task);
+    if (expectedNanos > (double) MIN_GAIN.toNanos()) {
+      double slowdown =
+          Math.clamp((double) times.getThreadNanos() / expectedNanos, 1, MAX_SLOWDOWN);
       queue.slowdown = (queue.slowdown + slowdown) / 2;
     }
   }
@@ -69,9 +92,13 @@ final class LoadBalancer {
     thieves.forEach(thief -> thiefSlots.set(thief.slot));
     for (Candidate candidate : listCandidates(queues, nowNanos)) {
       PlannedTask task = candidate.entry.task;
-      SlotQueue thief = findThief(candidate, thieves, thiefSlots);
+      PhaseTotals totals = getTotals(task);
+      boolean isProbe = task.holderSlot() == candidate.victim.slot && !isWorthSending(candidate);
+      SlotQueue thief =
+          isProbe && totals.hasProbe ? null : findThief(candidate, thieves, thiefSlots);
       if (thief != null && hasInputs.test(task.key())) {
-        if (!candidate.entry.isStarted) {
+        totals.hasProbe |= isProbe;
+        if (!candidate.entry.isStarted && !isProbe) {
           candidate.victim.cancelTask(task.key(), nowNanos);
         }
         thief.addTask(task, nowNanos);
@@ -83,16 +110,27 @@ final class LoadBalancer {
     }
   }
 
+  private boolean isWorthSending(Candidate candidate) {
+    PlannedTask task = candidate.entry.task;
+    double threadNanos = getTotals(task).estimateThreadNanos(task);
+    double sendNanos = sendNanosPerByte * (double) task.pieceBytes();
+    boolean isStuck =
+        candidate.entry.isStarted && candidate.remainingNanos > MAX_SLOWDOWN * sendNanos;
+    return sendNanos < threadNanos || isStuck;
+  }
+
   private @Nullable SlotQueue findThief(
       Candidate candidate, List<SlotQueue> thieves, BitSet thiefSlots) {
     PlannedTask task = candidate.entry.task;
+    PhaseTotals totals = getTotals(task);
     BitSet readers = task.readers();
     if (readers != null && !readers.intersects(thiefSlots)) {
       return null;
     }
     for (SlotQueue thief : thieves) {
-      if (candidate.remainingNanos
-          <= MOVE_FACTOR * thief.slowdown * estimateNanos(task) + MOVE_NANOS) {
+      double nanos =
+          totals.estimateFetchNanos() + thief.slowdown * totals.estimateThreadNanos(task);
+      if (candidate.remainingNanos <= MOVE_FACTOR * nanos + minGainNanos) {
         return null;
       } else if (task.canRunOn(thief.slot) && !thief.hasTask(task.key())) {
         return thief;
@@ -108,18 +146,24 @@ final class LoadBalancer {
       double[] threadNanos = new double[queue.threadCount];
       for (int index = 0; index < queue.entries.size(); index++) {
         SlotQueue.Entry entry = queue.entries.get(index);
-        double nanos = queue.slowdown * estimateNanos(entry.task);
+        PhaseTotals totals = getTotals(entry.task);
+        double nanos = queue.slowdown * totals.estimateThreadNanos(entry.task);
         if (entry.isStarted) {
-          double elapsedNanos = (double) (nowNanos - entry.startNanos);
+          // The inputs of a worker's later tasks arrive while its first ones run.
+          double elapsedNanos =
+              (double) (nowNanos - entry.startNanos)
+                  - (queue.lastEndedPhase == entry.task.key().phase()
+                      ? 0
+                      : totals.estimateFetchNanos());
           // An overdue task is expected to take as long again.
           nanos = elapsedNanos > nanos ? elapsedNanos : nanos - elapsedNanos;
         }
-        double remainingNanos = threadNanos[index % queue.threadCount] += nanos;
+        threadNanos[index % queue.threadCount] += nanos;
         // Without a measurement, a second run would probably take as long as the first.
-        if (!entry.isStarted || estimateNanos(entry.task) > 0) {
+        if (!entry.isStarted || totals.taskCount > 0) {
           candidates.merge(
               entry.task.key(),
-              new Candidate(queue, entry, remainingNanos),
+              new Candidate(queue, entry, threadNanos[index % queue.threadCount]),
               (first, _) -> new Candidate(first.victim, first.entry, 0));
         }
       }
@@ -129,9 +173,7 @@ final class LoadBalancer {
         .toList();
   }
 
-  /** Returns 0 until a task of the phase has ended. */
-  private double estimateNanos(PlannedTask task) {
-    PhaseTotals totals = totalsByPhase.get(task.key().phase());
-    return totals == null ? 0 : totals.nanos * totals.computeShare(task);
+  private PhaseTotals getTotals(PlannedTask task) {
+    return totalsByPhase.computeIfAbsent(task.key().phase(), _ -> new PhaseTotals());
   }
 }

@@ -69,6 +69,7 @@ public final class PipelineNode implements FailureDetector.Listener {
   private final OutputServer server;
   private final InputFetcher fetcher;
   private final BlockWriter blockWriter;
+  private final ReportBuffer reports;
   private final TaskQueue queue;
   private final OutputCopier copier;
   private @Nullable Scheduler scheduler;
@@ -90,8 +91,10 @@ public final class PipelineNode implements FailureDetector.Listener {
     Channel<FetchMessage> fetches = services.messenger.getChannel(Envelope.Channel.EXCHANGE);
     chain = new StepChain(services.executor, this::onStep);
     server = new OutputServer(store, topology, services.executor, fetches, bufferBytes);
+    reports = new ReportBuffer(services.loop, topology.getWorkerCount(), this::sendToScheduler);
     fetcher =
         new InputFetcher(
+            services.loop,
             topology,
             fetches,
             lost -> sendToScheduler(PipelineMessage.newBuilder().setLostOutputs(lost)));
@@ -106,7 +109,7 @@ public final class PipelineNode implements FailureDetector.Listener {
             fetcher,
             blockWriter,
             bufferBytes,
-            this::sendToScheduler);
+            reports);
     copier = new OutputCopier(services.executor, chain, store, fetcher, this::onCopied);
   }
 
@@ -208,7 +211,7 @@ public final class PipelineNode implements FailureDetector.Listener {
 
   private void onCopied(TaskReport report) {
     queue.addReport(report);
-    sendToScheduler(PipelineMessage.newBuilder().setCopied(TaskKey.of(report).toReference()));
+    reports.addMessage(PipelineMessage.newBuilder().setCopied(TaskKey.of(report).toReference()));
   }
 
   private void advanceWork() {
@@ -274,6 +277,7 @@ public final class PipelineNode implements FailureDetector.Listener {
       scheduler = null;
     }
     copier.cancelCopies();
+    reports.discardMessages();
     term = newTerm;
     schedulerSlot = slot;
     isSchedulerLost = false;
@@ -355,7 +359,7 @@ public final class PipelineNode implements FailureDetector.Listener {
           host.applySetup(message.getSetup());
         }
       }
-      case INVENTORY, REPORT, STORING, COPIED, LOST_OUTPUTS, SPILL_FAILURE, BODY_NOT_SET -> {
+      case INVENTORY, BATCH, REPORT, STORING, COPIED, LOST_OUTPUTS, SPILL_FAILURE, BODY_NOT_SET -> {
         if (isCurrent && scheduler != null) {
           scheduler.onMessage(sender, message);
         }

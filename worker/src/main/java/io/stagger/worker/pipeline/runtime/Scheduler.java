@@ -13,6 +13,7 @@ import io.stagger.worker.pipeline.proto.PhaseResult;
 import io.stagger.worker.pipeline.proto.PipelineMessage;
 import io.stagger.worker.pipeline.proto.TaskRef;
 import io.stagger.worker.pipeline.proto.TaskReport;
+import io.stagger.worker.pipeline.proto.TaskTimes;
 import io.stagger.worker.runtime.FailureDetector;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.Topology;
@@ -67,7 +68,7 @@ final class Scheduler {
   private final StepChain chain;
   private final Lineage lineage;
   private final OrderSender orderSender;
-  private final LoadBalancer balancer = new LoadBalancer();
+  private final LoadBalancer balancer;
 
   /** The live slots. */
   private final Map<Integer, SlotQueue> queues = new TreeMap<>();
@@ -95,6 +96,7 @@ final class Scheduler {
     topology = services.topology;
     chain = services.chain;
     lineage = new Lineage(chain);
+    balancer = new LoadBalancer(ReportBuffer.computeDelay(topology.getWorkerCount()));
     orderSender = new OrderSender(chain, lineage, services.host, services.sender);
     IntStream.range(0, topology.getWorkerCount())
         .filter(topology::isLive)
@@ -166,13 +168,15 @@ final class Scheduler {
   }
 
   private void applyMessage(SlotQueue queue, PipelineMessage message) {
-    if (message.hasInventory()) {
+    if (message.hasBatch()) {
+      message.getBatch().getMessagesList().forEach(part -> applyMessage(queue, part));
+    } else if (message.hasInventory()) {
       applyInventory(queue, message.getInventory());
     } else if (message.hasReport()) {
-      applyReport(queue, message.getReport(), message.getTaskNanos());
+      applyReport(queue, message.getReport(), message.getTaskTimes());
     } else if (message.hasStoring()) {
       TaskKey key = TaskKey.of(message.getStoring());
-      endRun(queue, key, message.getTaskNanos());
+      endRun(queue, key, message.getTaskTimes());
       queue.storingTasks.add(key);
     } else if (message.hasCopied()) {
       // An earlier scheduler may have ordered the copy.
@@ -199,14 +203,16 @@ final class Scheduler {
       }
     }
     for (TaskRef task : inventory.getUnfinishedTasksList()) {
-      queue.adoptTask(planTask(TaskKey.of(task), 0), services.loop.nanoTime());
+      queue.adoptTask(
+          planTask(TaskKey.of(task), lineage.estimateInputBytes(TaskKey.of(task))),
+          services.loop.nanoTime());
     }
     needsReview = true;
   }
 
-  private void applyReport(SlotQueue queue, TaskReport report, long taskNanos) {
+  private void applyReport(SlotQueue queue, TaskReport report, TaskTimes times) {
     TaskKey key = TaskKey.of(report);
-    endRun(queue, key, taskNanos);
+    endRun(queue, key, times);
     queue.storingTasks.remove(key);
     if (lineage.isNeeded(key)) {
       lineage.addReport(report, queue.slot);
@@ -227,11 +233,11 @@ final class Scheduler {
   }
 
   /** Ends all runs of a task, the first of which {@code queue} has computed. */
-  private void endRun(SlotQueue queue, TaskKey key, long taskNanos) {
+  private void endRun(SlotQueue queue, TaskKey key, TaskTimes times) {
     long nowNanos = services.loop.nanoTime();
     SlotQueue.Entry entry = queue.removeTask(key, nowNanos);
     if (entry != null) {
-      balancer.recordTask(queue, entry, taskNanos, nowNanos);
+      balancer.recordTask(queue, entry.task, queues.get(entry.task.holderSlot()), times);
       queues.values().forEach(other -> other.cancelTask(key, nowNanos));
     }
   }
@@ -370,7 +376,7 @@ final class Scheduler {
 
   private boolean tryAssignTask(TaskKey key, TaskPlacer placer) {
     Int2LongOpenHashMap bytesBySlot = lineage.estimateInputBytes(key);
-    PlannedTask task = planTask(key, bytesBySlot.values().longStream().sum());
+    PlannedTask task = planTask(key, bytesBySlot);
     int sourceSlot = findSource(key).map(PipelineHost.Source::preferredSlot).orElse(-1);
     SlotQueue queue = placer.chooseQueue(task, sourceSlot, bytesBySlot);
     if (queue == null) {
@@ -404,11 +410,20 @@ final class Scheduler {
         .orElse(null);
   }
 
-  private PlannedTask planTask(TaskKey key, long pieceBytes) {
+  private PlannedTask planTask(TaskKey key, Int2LongOpenHashMap bytesBySlot) {
+    long pieceBytes = bytesBySlot.values().longStream().sum();
+    int holderSlot =
+        bytesBySlot
+            .keySet()
+            .intStream()
+            .filter(slot -> slot >= 0 && bytesBySlot.get(slot) > pieceBytes * 2 / 3)
+            .findAny()
+            .orElse(-1);
     Optional<PipelineHost.Source> source = findSource(key);
     return new PlannedTask(
         key,
         pieceBytes,
+        holderSlot,
         1 + pieceBytes + source.map(PipelineHost.Source::byteCount).orElse(0L),
         source.map(PipelineHost.Source::readers).orElse(null));
   }

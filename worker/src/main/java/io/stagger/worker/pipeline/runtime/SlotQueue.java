@@ -36,6 +36,7 @@ final class SlotQueue {
   /** The time of the worker's recent tasks over that of all workers. */
   double slowdown = 1;
 
+  int lastEndedPhase = -1;
   boolean hasInventory;
   boolean needsLocations;
   boolean hasPartitionSlots;

@@ -8,6 +8,7 @@ import io.stagger.worker.pipeline.proto.Orders;
 import io.stagger.worker.pipeline.proto.PipelineMessage;
 import io.stagger.worker.pipeline.proto.TaskRef;
 import io.stagger.worker.pipeline.proto.TaskReport;
+import io.stagger.worker.pipeline.proto.TaskTimes;
 import io.stagger.worker.pipeline.spill.OutputStore;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.Topology;
@@ -18,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,14 +39,18 @@ final class TaskQueue {
     STORING
   }
 
-  /** {@code entries} still need the inputs, whose size is about {@code byteCount}. */
-  private record Load(InputBatch batch, int phase, long byteCount, List<Entry> entries) {}
+  /**
+   * {@code entries} of the {@code taskCount} still need the inputs, whose size is about {@code
+   * byteCount}.
+   */
+  private record Load(
+      InputBatch batch, int phase, long byteCount, int taskCount, List<Entry> entries) {}
 
   private static final class Entry {
     final TaskKey key;
     final long inputBytes;
     State state = State.QUEUED;
-    long nanos;
+    final TaskTimes.Builder times = TaskTimes.newBuilder();
     List<InputRange> ranges = List.of();
     @Nullable Load load;
     @Nullable TaskRun run;
@@ -65,13 +69,12 @@ final class TaskQueue {
   private final InputFetcher fetcher;
   private final BlockWriter blockWriter;
   private final long maxLoadedBytes;
-  private final Consumer<PipelineMessage.Builder> reporter;
+  private final ReportBuffer reporter;
   private final List<Entry> entries = new ArrayList<>();
   private final List<Load> loads = new ArrayList<>();
   private final Set<TaskRun> runs = new LinkedHashSet<>();
   private final Map<TaskKey, TaskReport> reports = new LinkedHashMap<>();
 
-  /** {@code reporter} sends a message to the scheduler. */
   TaskQueue(
       Topology topology,
       TaskExecutor executor,
@@ -81,7 +84,7 @@ final class TaskQueue {
       InputFetcher fetcher,
       BlockWriter blockWriter,
       long maxLoadedBytes,
-      Consumer<PipelineMessage.Builder> reporter) {
+      ReportBuffer reporter) {
     this.topology = topology;
     this.executor = executor;
     this.host = host;
@@ -136,6 +139,9 @@ final class TaskQueue {
     do {
       startRuns();
     } while (tryStartLoad());
+    if (runs.size() < executor.getThreadCount()) {
+      reporter.flushMessages();
+    }
   }
 
   private void startRuns() {
@@ -145,6 +151,9 @@ final class TaskQueue {
       } else if (load.batch.isComplete()) {
         for (Entry entry : List.copyOf(load.entries)) {
           if (entry.state == State.LOADING && canStartRun()) {
+            if (load.entries.size() == load.taskCount && entry.equals(load.entries.getFirst())) {
+              entry.times.setFetchNanos(load.batch.replyNanos - load.batch.requestNanos);
+            }
             startRun(entry, load.batch);
           }
         }
@@ -184,7 +193,8 @@ final class TaskQueue {
       entry.ranges = chain.getPhase(phase).listInputs(entry.key.task());
       ranges.addAll(entry.ranges);
     }
-    Load load = new Load(new InputBatch(ranges, chain), phase, byteCount, selected);
+    Load load =
+        new Load(new InputBatch(ranges, chain), phase, byteCount, selected.size(), selected);
     for (Entry entry : selected) {
       entry.state = State.LOADING;
       entry.load = load;
@@ -228,7 +238,7 @@ final class TaskQueue {
   }
 
   private void onRunEnded(Entry entry, TaskRun run, TaskRun.Outcome outcome, long nanos) {
-    entry.nanos = nanos;
+    entry.times.setThreadNanos(nanos);
     runs.remove(run);
     entry.run = null;
     releaseLoad(entry);
@@ -244,7 +254,7 @@ final class TaskQueue {
       }
       case TaskRun.SpillFailed failed -> {
         entries.remove(entry);
-        reporter.accept(PipelineMessage.newBuilder().setSpillFailure(failed.reason()));
+        reporter.addMessage(PipelineMessage.newBuilder().setSpillFailure(failed.reason()));
       }
       case TaskRun.Finished finished when finished.blocks().isEmpty() ->
           reportTask(entry, finished.report());
@@ -255,8 +265,8 @@ final class TaskQueue {
 
   private void storeBlocks(Entry entry, TaskReport report, List<TaskRun.Block> blocks) {
     entry.state = State.STORING;
-    reporter.accept(
-        PipelineMessage.newBuilder().setStoring(entry.key.toReference()).setTaskNanos(entry.nanos));
+    reporter.addMessage(
+        PipelineMessage.newBuilder().setStoring(entry.key.toReference()).setTaskTimes(entry.times));
     blockWriter.writeBlocks(
         blocks,
         (List<ManifestEntry> written) -> {
@@ -268,7 +278,7 @@ final class TaskQueue {
   private void reportTask(Entry entry, TaskReport report) {
     entries.remove(entry);
     reports.put(entry.key, report);
-    reporter.accept(PipelineMessage.newBuilder().setReport(report).setTaskNanos(entry.nanos));
+    reporter.addMessage(PipelineMessage.newBuilder().setReport(report).setTaskTimes(entry.times));
   }
 
   private void releaseLoad(Entry entry) {
