@@ -16,6 +16,7 @@ class ReadErrorScenarioTest extends ShortageScenario {
   void storeDataset() {
     startCluster(2, 1L << 32);
     importDataset(workload.createSpec());
+    deleteInput(workload);
   }
 
   @ParameterizedTest

@@ -60,6 +60,35 @@ class RecomputeScenarioTest extends ShortageScenario {
   }
 
   @Test
+  void anAttachmentOutlastsTheWorkersThatReceivedItsUpload() {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    JobSpec.Builder spec = attachCentroids(kMeans.createSpec());
+    List<String> uploadHosts =
+        cluster
+            .findLeader()
+            .getState()
+            .getBlocks()
+            .listLiveHolders(spec.getAttachmentsOrThrow("init"))
+            .stream()
+            .map(WorkerInfo::getHost)
+            .toList();
+    String jobId = awaitIteration(spec);
+    simulator.runFor(Duration.ofMillis(500));
+    assertThat(getLastStage(jobId).isFinished()).isFalse();
+
+    cluster.listWorkers().stream()
+        .filter(worker -> uploadHosts.contains(worker.getHost()))
+        .forEach(WorkerSlot::losePower);
+    cluster.listWorkers().stream()
+        .filter(worker -> worker.getProcess().isAlive())
+        .forEach(worker -> restartWorker(worker, LARGE_MEMORY_BYTES));
+    setSlowdown(1);
+
+    assertThat(awaitEnd(jobId).getFailure().getMessage()).isEmpty();
+    kMeans.checkFinalResult(client.readRound(jobId, false));
+  }
+
+  @Test
   void aChangedInputMakesTheJobWaitForTheHolders() throws IOException {
     String jobId = startIteration(workload.createSpec());
     changeInput();

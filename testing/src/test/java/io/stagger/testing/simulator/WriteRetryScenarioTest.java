@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
+import io.stagger.transport.proto.JobSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,14 +21,15 @@ class WriteRetryScenarioTest extends ShortageScenario {
   void theOnlyMachineWithSpaceGetsOneCopyOfEachBlock() {
     startCluster(18, 3, LARGE_MEMORY_BYTES);
     importDataset(kMeans.createSpec());
-    // The job may copy a partition to another worker of its grid.
+    JobSpec.Builder spec = attachCentroids(createStoredSpec(kMeans));
+    // The job may copy a partition or an attachment to another worker of its grid.
     Set<String> datasetBlocks =
         cluster.listWorkers().stream()
             .flatMap(WriteRetryScenarioTest::streamBlockIds)
             .collect(toSet());
     String host = cluster.listWorkers().getFirst().getHost();
     setSlowdown(1000);
-    String jobId = submitJob(attachCentroids(createStoredSpec(kMeans)));
+    String jobId = submitJob(spec);
     runUntil(() -> getLastStage(jobId).isRunning());
     List<WorkerSlot> fullWorkers =
         cluster.listWorkers().stream().filter(slot -> !slot.getHost().equals(host)).toList();

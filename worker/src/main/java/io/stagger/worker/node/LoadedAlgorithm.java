@@ -14,6 +14,8 @@ import java.util.function.Consumer;
 
 /** A job's algorithm and its parameters, whose attachments are in memory. */
 record LoadedAlgorithm(Algorithm algorithm, JobParameters parameters) {
+  private static final int ATTACHMENT_SLOT_COUNT = 4;
+
   /** Reads the job's attachments, and then loads its algorithm, which may be in one of them. */
   static void loadAlgorithm(
       StageContext context, AttemptHost host, Consumer<LoadedAlgorithm> onLoaded) {
@@ -21,6 +23,7 @@ record LoadedAlgorithm(Algorithm algorithm, JobParameters parameters) {
     readAttachments(
         context,
         attachments -> {
+          keepAttachments(context);
           JobParameters parameters = new JobParameters(spec.getParametersMap(), attachments);
           context.runBlocking(
               () -> {
@@ -33,6 +36,18 @@ record LoadedAlgorithm(Algorithm algorithm, JobParameters parameters) {
               },
               onLoaded);
         });
+  }
+
+  /**
+   * Nothing can recompute an attachment, so a few slots add copies that outlast a burst of losses.
+   */
+  private static void keepAttachments(StageContext context) {
+    int stride = Math.ceilDiv(context.getPlacement().getSlotCount(), ATTACHMENT_SLOT_COUNT);
+    if (context.getWorkerIndex() % stride == 0) {
+      Attachments.listBlocks(context.getAssignment().getSpec()).values().stream()
+          .flatMap(List::stream)
+          .forEach(block -> context.getBlocks().fetchBlock(block, () -> {}));
+    }
   }
 
   private static void readAttachments(
