@@ -19,6 +19,7 @@ import io.stagger.formats.output.InputProtection;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.StagedOutput;
+import io.stagger.formats.output.TopRows;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.time.Instant;
@@ -163,6 +164,7 @@ final class ResultExporter {
                 result.resultScale())) {
       // The model of a custom job may have no result parts before its last round.
       var hasResult = new AtomicBoolean(result.job().state() == JobState.COMPLETE);
+      var top = new TopRows(output.options());
       ParallelTransfer.transferAll(
           result.blockIndexes(),
           index -> {
@@ -170,7 +172,7 @@ final class ResultExporter {
             if (!hasResult.get() && !ResultCodec.decode(block).isEmpty()) {
               hasResult.set(true);
             }
-            writer.writeBlock(index, block);
+            writer.writeBlock(index, block, top);
             return index;
           });
       if (!hasResult.get()) {
@@ -179,6 +181,7 @@ final class ResultExporter {
             "job %s has not committed a round with a result".formatted(job.id()));
       }
       writer.finish();
+      writer.writeTopRows(top);
       String openTime = result.openTime();
       return publishOutput(
           staged, result.job(), openTime == null ? fallbackSubmitTime : Instant.parse(openTime));

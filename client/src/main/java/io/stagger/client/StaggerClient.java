@@ -14,6 +14,7 @@ import io.stagger.formats.location.FileCount;
 import io.stagger.formats.output.GenerationGuard;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.StagedOutput;
+import io.stagger.formats.output.TopRows;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -250,6 +251,7 @@ public final class StaggerClient {
   /** Throws if a result could not be exported to {@code output}. Call it before a long job. */
   public static void checkOutput(JobOutput output) {
     OutputFormat.parse(output.options());
+    TopRows.parseCount(output.options());
     if (!output.isOnWorkers()) {
       new GenerationGuard(output.location()).checkDirectory();
       StagedOutput.checkTarget(output.location(), output.overwrite());

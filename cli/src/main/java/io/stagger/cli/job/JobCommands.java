@@ -131,6 +131,14 @@ public final class JobCommands {
             "'latest' is the last committed global round, also of a running job. Default: final.")
     Round round = Round.FINAL;
 
+    @Option(
+        names = "--top",
+        paramLabel = "N",
+        description = "Also write top.tsv, with the N highest ranks.")
+    void setTopCount(@Nullable Integer count) {
+      outputOptions.topCount = count;
+    }
+
     @Override
     public Integer call() {
       JobOutput output = outputOptions.getOutput();

@@ -30,6 +30,9 @@ final class OutputOptions {
       description = "Each worker writes its parts to --output on its own disk.")
   boolean onWorkers;
 
+  /** Set by the commands whose result can have ranks. */
+  @Nullable Integer topCount;
+
   JobOutput getOutput() {
     if (location == null) {
       throw StaggerException.invalidInput("--output is required");
@@ -37,6 +40,9 @@ final class OutputOptions {
     Map<String, String> options = new HashMap<>();
     if (format != null) {
       options.put(ExportOptions.FORMAT, format);
+    }
+    if (topCount != null) {
+      options.put(ExportOptions.TOP, topCount.toString());
     }
     if (onWorkers) {
       options.put(ExportOptions.ON_WORKERS, "true");

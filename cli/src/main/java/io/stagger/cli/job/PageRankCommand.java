@@ -52,6 +52,14 @@ public final class PageRankCommand extends GraphCommand {
       description = "Run exactly N power iterations in barrier mode, whatever the tolerance.")
   @Nullable Integer roundCount;
 
+  @Option(
+      names = "--top",
+      paramLabel = "N",
+      description = "Also write top.tsv, with the N highest ranks.")
+  void setTopCount(@Nullable Integer count) {
+    outputOptions.topCount = count;
+  }
+
   /** A result to a tolerance does not depend on its warm start. */
   @Override
   boolean dependsOnWarmStart() {

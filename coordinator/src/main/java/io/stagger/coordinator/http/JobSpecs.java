@@ -18,6 +18,7 @@ import io.stagger.formats.location.FileCount;
 import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.OutputFormat;
+import io.stagger.formats.output.TopRows;
 import io.stagger.transport.Attachments;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.DatasetKind;
@@ -50,6 +51,7 @@ final class JobSpecs {
           FileCount.OPTION,
           "file-order",
           "target-separator",
+          "adjacency-list",
           "columns",
           "delimiter",
           "quotes",
@@ -71,7 +73,8 @@ final class JobSpecs {
           ExportOptions.ON_WORKERS,
           ExportOptions.OVERWRITE,
           ExportOptions.RETRY,
-          ExportOptions.RETRY_OF);
+          ExportOptions.RETRY_OF,
+          ExportOptions.TOP);
   private static final List<String> BOOLEAN_OPTIONS =
       List.of(ExportOptions.ON_WORKERS, ExportOptions.OVERWRITE, ExportOptions.RETRY, "undirected");
 
@@ -166,6 +169,7 @@ final class JobSpecs {
   static JobSpec convertExport(JobStatus job, ExportSubmission export, boolean staged) {
     Map<String, String> options = new TreeMap<>(checkOptions(export.options(), EXPORT_OPTIONS));
     OutputFormat.parse(options);
+    TopRows.parseCount(options);
     if (staged && ExportOptions.parse(options).onWorkers()) {
       throw StaggerException.invalidInput(
           "'staged=true' does not apply to the option on-workers, with which the workers publish");

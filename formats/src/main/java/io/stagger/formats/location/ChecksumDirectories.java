@@ -2,6 +2,7 @@ package io.stagger.formats.location;
 
 import io.stagger.api.StaggerException;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.output.TopRows;
 import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,14 +49,15 @@ public final class ChecksumDirectories {
   }
 
   /**
-   * Removes the {@code job.json} of the directories from the {@code files} of {@code location},
-   * unless that names the file itself. Each export writes another time into it, and no job reads it
-   * beside the data.
+   * Removes the {@code job.json} and {@code top.tsv} of the directories from the {@code files} of
+   * {@code location}, unless that names the file itself. Each export writes another time into the
+   * first, and no job reads them beside the data.
    */
   public void removeJobFiles(String location, List<InputFile> files) {
     if (!realPaths.isEmpty()) {
       files.removeIf(file ->
-          file.name().endsWith("/" + StagingArea.MARKER_NAME)
+          (file.name().endsWith("/" + StagingArea.MARKER_NAME)
+                  || file.name().endsWith("/" + TopRows.FILE_NAME))
               && !file.name().equals(location)
               && !FileAccess.isS3Location(file.name())
               && realPaths.contains(resolveRealPath(file.name()).getParent()));

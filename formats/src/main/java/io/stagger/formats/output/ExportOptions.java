@@ -3,7 +3,7 @@ package io.stagger.formats.output;
 import java.util.Map;
 
 /**
- * The options of an export, apart from its {@link OutputFormat}.
+ * The options of an export, apart from its {@link OutputFormat} and {@link TopRows}.
  *
  * @param onWorkers whether each worker writes its parts to its own disk, and publishes them
  * @param publishShared whether workers publish the output at a location that all of them share
@@ -26,6 +26,7 @@ public record ExportOptions(
   public static final String OVERWRITE = "overwrite";
   public static final String RETRY = "retry";
   public static final String RETRY_OF = "retry-of";
+  public static final String TOP = "top";
   public static final String JOB_JSON = "job-json";
 
   private static final String MINIMAL_JOB_JSON = "{\"" + StagedOutput.JOB_FILE_FIELD + "\": null}";

@@ -3,6 +3,7 @@ package io.stagger.formats.output;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,9 @@ final class ExportedFiles {
   private final Optional<Set<String>> partNames;
   private final Set<String> tableNames;
 
+  /** An export writes {@code job.json} last, so a newer {@code top.tsv} is from a user. */
+  private final boolean hasTopFile;
+
   /** Reads the list of parts in {@code output}. */
   ExportedFiles(Path output) throws IOException {
     partNames =
@@ -30,6 +34,13 @@ final class ExportedFiles {
         partNames
             .map(names -> extractFirstFields(List.copyOf(names), "/"))
             .orElse(UNLISTED_TABLE_NAMES);
+    Path topFile = output.resolve(TopRows.FILE_NAME);
+    Path jobFile = output.resolve(StagedOutput.JOB_FILE);
+    hasTopFile =
+        Files.exists(topFile)
+            && Files.exists(jobFile)
+            && Files.getLastModifiedTime(topFile).compareTo(Files.getLastModifiedTime(jobFile))
+                <= 0;
   }
 
   private static Set<String> extractFirstFields(List<String> lines, String separator) {
@@ -56,6 +67,7 @@ final class ExportedFiles {
     }
     return file.equals(StagedOutput.JOB_FILE)
         || OutputGenerations.FILE_NAMES.contains(file)
+        || (file.equals(TopRows.FILE_NAME) && hasTopFile)
         || (file.equals(CENTROIDS + ".npy") && tableNames.contains(CENTROIDS));
   }
 }

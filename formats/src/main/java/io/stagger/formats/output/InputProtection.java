@@ -80,7 +80,9 @@ public final class InputProtection {
         StagedOutput.removeStagingPath(
                 resolveRealLocation(file).substring(resolveRealLocation(output).length()))
             .replaceFirst("^/", "");
-    return name.equals(StagedOutput.JOB_FILE) || StagingArea.PART_NAME.matcher(name).matches();
+    return name.equals(StagedOutput.JOB_FILE)
+        || name.equals(TopRows.FILE_NAME)
+        || StagingArea.PART_NAME.matcher(name).matches();
   }
 
   private static String resolveRealLocation(String location) throws IOException {

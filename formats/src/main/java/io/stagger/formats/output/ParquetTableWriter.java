@@ -1,6 +1,5 @@
 package io.stagger.formats.output;
 
-import io.stagger.api.StaggerException;
 import io.stagger.api.graph.VertexIds;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.hadoop.ParquetFileWriter;
@@ -33,7 +33,12 @@ final class ParquetTableWriter {
       fields.startField("id", 0);
       switch (rows.ids()) {
         case VertexIds.Numeric ids -> fields.addLong(ids.values()[index]);
-        case VertexIds.Text ids -> fields.addBinary(Binary.fromString(decodeId(ids, index)));
+        case VertexIds.Text ids ->
+            fields.addBinary(
+                Binary.fromConstantByteArray(
+                    ids.utf8(),
+                    ids.offsets()[index],
+                    ids.offsets()[index + 1] - ids.offsets()[index]));
       }
       fields.endField("id", 0);
       fields.startField("value", 1);
@@ -99,24 +104,30 @@ final class ParquetTableWriter {
 
   private ParquetTableWriter() {}
 
-  /** Decoding replaces invalid bytes, which could give two vertices the same id. */
-  private static String decodeId(VertexIds.Text ids, int index) {
-    String id = ids.formatId(index);
-    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-    if (!Arrays.equals(
-        bytes, 0, bytes.length, ids.utf8(), ids.offsets()[index], ids.offsets()[index + 1])) {
-      throw StaggerException.invalidInput(
-          "the id '%.100s' is not valid UTF-8, which Parquet requires; pass --output-format tsv"
-              .formatted(id));
-    }
-    return id;
+  /** Parquet's strings must be UTF-8, so a file with any other id has a column of plain bytes. */
+  private static boolean hasOnlyUtf8Ids(TableRows rows) {
+    return !(rows.ids() instanceof VertexIds.Text ids)
+        || IntStream.range(0, ids.getCount())
+            .allMatch(index -> {
+              byte[] bytes = ids.formatId(index).getBytes(StandardCharsets.UTF_8);
+              return Arrays.equals(
+                  bytes,
+                  0,
+                  bytes.length,
+                  ids.utf8(),
+                  ids.offsets()[index],
+                  ids.offsets()[index + 1]);
+            });
   }
 
-  private static String describeIdColumn(VertexIds ids) {
-    return switch (ids) {
+  private static String describeIdColumn(List<TableRows> batches) {
+    return switch (batches.getFirst().ids()) {
       case VertexIds.Numeric numeric ->
           numeric.isUnsigned() ? "int64 id (INTEGER(64,false))" : "int64 id";
-      case VertexIds.Text _ -> "binary id (STRING)";
+      case VertexIds.Text _ ->
+          batches.stream().allMatch(ParquetTableWriter::hasOnlyUtf8Ids)
+              ? "binary id (STRING)"
+              : "binary id";
     };
   }
 
@@ -126,7 +137,7 @@ final class ParquetTableWriter {
         MessageTypeParser.parseMessageType(
             "message result { required %s; required %s value; %s }"
                 .formatted(
-                    describeIdColumn(first.ids()),
+                    describeIdColumn(batches),
                     first.isFloat() ? "double" : "int64",
                     first.thirdColumn() == null
                         ? ""

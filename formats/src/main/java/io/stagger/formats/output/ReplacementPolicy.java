@@ -21,7 +21,8 @@ import java.util.regex.Pattern;
  * @param deletesAddedFiles whether that output may have files that are not part of the result
  */
 public record ReplacementPolicy(Predicate<String> isReplaceableJob, boolean deletesAddedFiles) {
-  private static final Pattern ARRAY_NAME = Pattern.compile("[^/]+\\.npy");
+  private static final Pattern RESULT_FILE_NAME =
+      Pattern.compile("[^/]+\\.npy|" + Pattern.quote(TopRows.FILE_NAME));
 
   /** Replaces any job's output if {@code overwrite} is true, and otherwise none. */
   public static ReplacementPolicy of(boolean overwrite) {
@@ -88,12 +89,12 @@ public record ReplacementPolicy(Predicate<String> isReplaceableJob, boolean dele
     }
   }
 
-  /** Returns the directory of a part or the file name of an array. */
+  /** Returns the directory of a part or the file name of an array or of the top rows. */
   static Optional<String> findResultName(String file) {
     Matcher part = StagingArea.PART_NAME.matcher(file);
     return part.matches()
         ? Optional.of(part.group(1))
-        : Optional.of(file).filter(ARRAY_NAME.asMatchPredicate());
+        : Optional.of(file).filter(RESULT_FILE_NAME.asMatchPredicate());
   }
 
   private static StaggerException createAddedFileError(String location, String file) {

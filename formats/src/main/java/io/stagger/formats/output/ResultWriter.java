@@ -10,7 +10,9 @@ import io.stagger.api.result.ResultValues;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.store.PendingFile;
 import io.stagger.formats.store.StagingArea;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +59,13 @@ public final class ResultWriter implements AutoCloseable {
 
   /** Writes all parts of one block, for a process that writes the whole result by itself. */
   public void writeBlock(int blockIndex, MemorySegment block) {
+    writeBlock(blockIndex, block, new TopRows(Map.of()));
+  }
+
+  /** Also offers the block's ranks to {@code top}. */
+  public void writeBlock(int blockIndex, MemorySegment block, TopRows top) {
     List<ResultPart> parts = ResultCodec.decode(block);
+    addTopRows(top, parts, 0, 1);
     commitFiles(writeTables(parts, blockIndex, 0, 1));
     writeArraySlices(parts);
   }
@@ -104,6 +112,45 @@ public final class ResultWriter implements AutoCloseable {
     // Writing a table creates its file again if close has just deleted it.
     checkOpen();
     return written;
+  }
+
+  /**
+   * Offers to {@code top} the ranks in one chunk of {@code parts}, and returns the rows that have
+   * entered.
+   */
+  public List<TopRows.Row> addTopRows(
+      TopRows top, List<ResultPart> parts, int chunk, int chunkCount) {
+    List<ResultPart.Table> tables =
+        parts.stream()
+            .filter(part ->
+                top.isEnabled()
+                    && part instanceof ResultPart.Table
+                    && part.name().equals(TopRows.TABLE_NAME))
+            .map(ResultPart.Table.class::cast)
+            .toList();
+    List<TopRows.Row> added = new ArrayList<>();
+    selectRows(tables, chunk, chunkCount).forEach(rows -> added.addAll(top.addTable(rows)));
+    return added;
+  }
+
+  /** Writes {@link TopRows#FILE_NAME} durably, if the export has that file. */
+  public void writeTopRows(TopRows top) {
+    if (!top.isEnabled()) {
+      return;
+    }
+    try {
+      PendingFile file = createFile(TopRows.FILE_NAME);
+      try (OutputStream output =
+          new BufferedOutputStream(Files.newOutputStream(file.getTemporaryPath()))) {
+        for (TopRows.Row row : top.listRows()) {
+          output.write(row.line());
+        }
+      }
+      checkOpen();
+      file.commit();
+    } catch (IOException e) {
+      throw createWriteError(stagingLocation, e);
+    }
   }
 
   private static boolean isIntegerVector(ResultPart.ArraySlice slice) {

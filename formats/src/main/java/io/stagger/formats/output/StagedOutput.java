@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 
 /** An output directory that is written under a hidden name and then appears whole. */
 public final class StagedOutput implements AutoCloseable {
@@ -100,7 +101,9 @@ public final class StagedOutput implements AutoCloseable {
     try {
       for (String name : resultNames) {
         Path directory = Path.of(staging.getLocation(), StagingArea.CONTENT_DIRECTORY, name);
-        if (!name.endsWith(".npy") && !Files.isDirectory(directory)) {
+        if (!name.endsWith(".npy")
+            && !name.equals(TopRows.FILE_NAME)
+            && !Files.isDirectory(directory)) {
           Files.createDirectory(directory);
         }
       }
@@ -234,6 +237,13 @@ public final class StagedOutput implements AutoCloseable {
 
   /** Leaves only the data among {@code files}, and returns whether they are a job's output. */
   public static boolean removeJobFile(List<InputFile> files) {
-    return files.removeIf(file -> file.name().endsWith("/" + JOB_FILE));
+    Set<String> topNames =
+        files.stream()
+            .map(InputFile::name)
+            .filter(name -> name.endsWith("/" + JOB_FILE))
+            .map(name -> name.substring(0, name.length() - JOB_FILE.length()) + TopRows.FILE_NAME)
+            .collect(Collectors.toSet());
+    return files.removeIf(
+        file -> file.name().endsWith("/" + JOB_FILE) || topNames.contains(file.name()));
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Writes {@code id<TAB>value} lines, with the third column if the table has one. */
 final class TsvWriter {
@@ -24,16 +25,25 @@ final class TsvWriter {
     try (OutputStream output = Files.newOutputStream(path)) {
       for (TableRows rows : batches) {
         for (int row = 0; row < rows.values().length; ) {
-          row = writer.fillBuffer(rows, row);
+          row = writer.fillBuffer(rows, row, FLUSH_BYTES);
           output.write(writer.buffer, 0, writer.length);
         }
       }
     }
   }
 
+  /** Returns a function from a row index to its line. */
+  static IntFunction<byte[]> createLineEncoder(TableRows rows) {
+    TsvWriter writer = new TsvWriter();
+    return row -> {
+      writer.fillBuffer(rows, row, 1);
+      return Arrays.copyOf(writer.buffer, writer.length);
+    };
+  }
+
   /** Encodes rows from index {@code row} on, and returns the index of the first that is left. */
-  private int fillBuffer(TableRows rows, int row) {
-    for (length = 0; length < FLUSH_BYTES && row < rows.values().length; row++) {
+  private int fillBuffer(TableRows rows, int row, int minBytes) {
+    for (length = 0; length < minBytes && row < rows.values().length; row++) {
       if (rows.ids() instanceof VertexIds.Text ids) {
         appendTextId(ids.utf8(), ids.offsets()[row], ids.offsets()[row + 1]);
       } else {

@@ -15,9 +15,12 @@ import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart;
 import io.stagger.api.result.ResultValues;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.TestFiles;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.ResultWriter;
@@ -358,7 +361,7 @@ class ParquetCompatibilityTest {
   }
 
   @Test
-  void refusesToWriteAnIdThatIsNotUtf8() {
+  void writesAnIdThatIsNotUtf8AsBytes() throws IOException {
     var ids = new VertexIds.Text(new byte[] {'a', (byte) 0xE9}, new int[] {0, 2});
     ResultPart table = new ResultPart.Table("ranks", ids, ResultValues.of(new double[] {1}));
     try (StagedOutput output = StagedOutput.create(directory + "/out", false)) {
@@ -368,8 +371,16 @@ class ParquetCompatibilityTest {
               output.getStagingLocation(),
               OutputFormat.PARQUET,
               0);
-      assertThatThrownBy(() -> writer.writeTables(List.of(table), 0, 0, 1))
-          .hasMessageContaining("not valid UTF-8");
+      writer.commitFiles(writer.writeTables(List.of(table), 0, 0, 1));
+      output.publish(TestFiles.createJobJson());
+    }
+    InputFile part = TestFiles.findFile(directory.resolve("out/ranks"));
+    try (OpenSplit split = OpenSplit.openReader(FileSplit.of(part), open -> open)) {
+      var stored = new ParquetTable(split);
+      ParquetColumn column = stored.openLeaves(0).getFirst();
+      assertThat(stored.startRow()).isTrue();
+      assertThat(column.getLeaf().getTypeName()).isEqualTo("BYTE_ARRAY");
+      assertThat(column.formatId()).isEqualTo(ByteBuffer.wrap(ids.utf8()));
     }
   }
 

@@ -2,6 +2,7 @@ package io.stagger.worker.export;
 
 import io.stagger.api.result.ResultCodec;
 import io.stagger.formats.output.ResultWriter;
+import io.stagger.formats.output.TopRows;
 import io.stagger.worker.runtime.TaskExecutor;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
@@ -11,12 +12,16 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the blocks that have array slices, a few at a time, and writes each array as one file. */
+/**
+ * Reads the blocks that have array slices, a few at a time, and writes each array as one file. Ends
+ * with the file of the {@link TopRows}.
+ */
 final class ArrayAssembler {
   private static final int MAX_RUNNING_READ_COUNT = 8;
 
   private final TaskExecutor executor;
   private final ResultWriter writer;
+  private final TopRows top;
   private final BiConsumer<ExportTask, Consumer<MemorySegment>> blockReader;
   private final Deque<ExportTask> queuedTasks = new ArrayDeque<>();
   private int runningReadCount;
@@ -25,7 +30,9 @@ final class ArrayAssembler {
   ArrayAssembler(
       TaskExecutor executor,
       ResultWriter writer,
-      BiConsumer<ExportTask, Consumer<MemorySegment>> blockReader) {
+      BiConsumer<ExportTask, Consumer<MemorySegment>> blockReader,
+      TopRows top) {
+    this.top = top;
     this.executor = executor;
     this.writer = writer;
     this.blockReader = blockReader;
@@ -52,6 +59,7 @@ final class ArrayAssembler {
       executor.runBlocking(
           () -> {
             writer.finish();
+            writer.writeTopRows(top);
             return callback;
           },
           Runnable::run);

@@ -1,5 +1,6 @@
 package io.stagger.worker.export;
 
+import io.stagger.formats.output.TopRows;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.runtime.EventLoop;
@@ -10,7 +11,10 @@ import io.stagger.worker.stage.StageControl;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Ends an export: collects the reports of all tasks, writes the arrays and commits.
@@ -33,6 +37,11 @@ final class ExportCollector {
   private final ArrayAssembler assembler;
 
   private final int worker;
+  private final Supplier<TopRows> topFactory;
+
+  /** The highest rows that this worker has collected, or has relayed to the other collector. */
+  private final Map<Integer, TopRows> topsByCollector = new HashMap<>();
+
   private final BitSet reportedTasks = new BitSet();
   private final List<ExportTask> arrayTasks = new ArrayList<>();
   private boolean isActive;
@@ -43,7 +52,10 @@ final class ExportCollector {
       EventLoop loop,
       StageControl control,
       List<ExportTask> tasks,
-      ArrayAssembler assembler) {
+      ArrayAssembler assembler,
+      TopRows collectedTop,
+      Supplier<TopRows> topFactory) {
+    this.topFactory = topFactory;
     this.topology = topology;
     this.channel = channel;
     this.loop = loop;
@@ -51,6 +63,7 @@ final class ExportCollector {
     this.tasks = tasks;
     this.assembler = assembler;
     worker = topology.getLocalWorker();
+    topsByCollector.put(worker, collectedTop);
   }
 
   void start() {
@@ -70,6 +83,31 @@ final class ExportCollector {
       channel.send(
           getRelayWorker(topology, collector, worker), report.setCollector(collector).build());
     }
+  }
+
+  /**
+   * Sends candidates on the route of the reports, so that they arrive before that of their task.
+   */
+  void reportTopRows(List<TopRows.Row> rows) {
+    for (int collector : new int[] {0, topology.getWorkerCount() - 1}) {
+      sendTopRows(getRelayWorker(topology, collector, worker), collector, rows);
+    }
+  }
+
+  /** A relay forwards only the rows that are among the highest of its group. */
+  void onTopRows(ExportMessage message) {
+    int collector = message.getCollector();
+    List<TopRows.Row> added =
+        topsByCollector
+            .computeIfAbsent(collector, _ -> topFactory.get())
+            .addRows(TopMessages.decodeRows(message));
+    if (collector != worker) {
+      sendTopRows(collector, collector, added);
+    }
+  }
+
+  private void sendTopRows(int receiver, int collector, List<TopRows.Row> rows) {
+    TopMessages.encodeRows(rows, collector).forEach(message -> channel.send(receiver, message));
   }
 
   /** Returns the relay of {@code collector} in the group of {@code groupWorker}. */

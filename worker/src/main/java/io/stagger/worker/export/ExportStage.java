@@ -6,6 +6,7 @@ import io.stagger.api.result.ResultPart;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.ResultWriter;
+import io.stagger.formats.output.TopRows;
 import io.stagger.transport.proto.ExportSpec;
 import io.stagger.worker.export.proto.ExportMessage;
 import io.stagger.worker.stage.Stage;
@@ -54,6 +55,7 @@ public final class ExportStage extends ResultStage {
     writer = createWriter(spec.getLocation());
 
     relay = new BlockRelay(topology, channel, context.getBlocks(), tasks);
+    TopRows collectedTop = createTopRows();
     collector =
         new ExportCollector(
             topology,
@@ -61,7 +63,9 @@ public final class ExportStage extends ResultStage {
             context.getEventLoop(),
             context,
             tasks,
-            new ArrayAssembler(executor, writer, relay::readBlock));
+            new ArrayAssembler(executor, writer, relay::readBlock, collectedTop),
+            collectedTop,
+            this::createTopRows);
   }
 
   /** Returns the stage for the options of the export. */
@@ -102,11 +106,17 @@ public final class ExportStage extends ResultStage {
         scheduleHedge(tasks.get(message.getTask()), context.getEventLoop().nanoTime());
       }
       case KIND_FINISHED -> settledTasks.set(message.getTask());
+      case KIND_TOP_ROWS -> collector.onTopRows(message);
       case KIND_REPORT -> collector.onReport(message);
       case KIND_READ_BLOCK -> relay.onReadRequest(sender, message.getTask());
       case KIND_BLOCK_FRAGMENT -> relay.onFragment(message.getTask(), payload);
       default -> throw new IllegalStateException("unexpected kind " + message.getKind());
     }
+  }
+
+  @Override
+  void onTopRowsAdded(List<TopRows.Row> rows) {
+    collector.reportTopRows(rows);
   }
 
   private void scheduleHedge(ExportTask task, long startNanos) {

@@ -5,6 +5,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultPart;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.ResultWriter;
+import io.stagger.formats.output.TopRows;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
@@ -16,6 +17,7 @@ import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.WorkQueue;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -54,6 +56,7 @@ final class PublishingExportStage extends ResultStage {
   private final WorkQueue<ExportTask> queue;
   private String realPath = "";
   private String stagingLocation = "";
+  private boolean isCreator;
   private boolean needsAllHosts;
   private @Nullable ResultWriter arrayWriter;
 
@@ -79,6 +82,9 @@ final class PublishingExportStage extends ResultStage {
 
     queue = new TaskStealing(channel, worker).createQueue(tasks, executor.getThreadCount());
     writingCount = tree.listChildren(worker).length + executor.getThreadCount();
+    if (top.isEnabled()) {
+      resultNames.add(TopRows.FILE_NAME);
+    }
   }
 
   @Override
@@ -99,6 +105,7 @@ final class PublishingExportStage extends ResultStage {
             }
           }
           realPath = staging.realPath();
+          isCreator = staging.isCreator();
           stagingLocation = staging.location();
           if (staging.earlierGeneration() > 0) {
             observedGenerations.add(staging.earlierGeneration());
@@ -127,6 +134,7 @@ final class PublishingExportStage extends ResultStage {
         written.addAllArrayTasks(message.getArrayTasksList());
         onWritten();
       }
+      case KIND_TOP_ROWS -> top.addRows(TopMessages.decodeRows(message));
       case KIND_STEAL_REQUEST -> queue.onRequest(sender);
       case KIND_STEAL_GRANT ->
           queue.onGrant(sender, message.getGrantedTasksList().stream().map(tasks::get).toList());
@@ -247,6 +255,7 @@ final class PublishingExportStage extends ResultStage {
     } else if (worker == WorkerTree.ROOT) {
       startPublication();
     } else {
+      sendTopRows(tree.getParent(worker));
       channel.send(
           tree.getParent(worker),
           written
@@ -270,7 +279,8 @@ final class PublishingExportStage extends ResultStage {
     new ArrayAssembler(
             executor,
             Objects.requireNonNull(arrayWriter),
-            (task, onBlock) -> context.getBlocks().read(task.block(), onBlock))
+            (task, onBlock) -> context.getBlocks().read(task.block(), onBlock),
+            top)
         .writeLastArrays(
             written.getArrayTasksList().stream().map(tasks::get).toList(),
             () -> commitCheckpoint(createManifest(), this::publishOutput));
@@ -344,13 +354,24 @@ final class PublishingExportStage extends ResultStage {
         });
   }
 
+  private void sendTopRows(int receiver) {
+    TopMessages.encodeRows(top.listRows(), receiver)
+        .forEach(message -> channel.send(receiver, message));
+  }
+
   private void prepareOutput() {
+    Arrays.stream(tree.listChildren(worker)).forEach(this::sendTopRows);
+    ResultWriter writer = Objects.requireNonNull(arrayWriter);
+    boolean writesTopRows = isCreator;
     Set<String> names = Set.copyOf(resultNames);
     List<String> parts = List.copyOf(partLines);
     startStep(
         ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_PREPARE).addAllPartLines(parts));
     executor.runBlocking(
         () -> {
+          if (writesTopRows) {
+            writer.writeTopRows(top);
+          }
           output.prepareStaging(names, parts);
           return output;
         },

@@ -3,6 +3,7 @@ package io.stagger.worker.export;
 import io.stagger.api.result.ResultPart;
 import io.stagger.formats.output.OutputFormat;
 import io.stagger.formats.output.ResultWriter;
+import io.stagger.formats.output.TopRows;
 import io.stagger.formats.store.PendingFile;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.export.proto.ExportMessage;
@@ -13,6 +14,7 @@ import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** A stage that writes the {@link ExportTask}s of a committed result. */
@@ -23,6 +25,9 @@ abstract class ResultStage extends RuntimeStage {
   final DecodedBlocks blocks;
   final Channel<ExportMessage> channel;
 
+  /** The highest rows of this worker's tasks, and of those that other workers have sent to it. */
+  final TopRows top;
+
   ResultStage(StageContext context) {
     super(context);
     assignment = context.getAssignment();
@@ -30,7 +35,15 @@ abstract class ResultStage extends RuntimeStage {
     tasks = ExportTask.listTasks(assignment, context.getBlocks());
     blocks = new DecodedBlocks(context.getBlocks(), executor);
     channel = messenger.getChannel(Envelope.Channel.CONTROL);
+    top = createTopRows();
   }
+
+  final TopRows createTopRows() {
+    return new TopRows(assignment.getSpec().getExport().getOptionsMap());
+  }
+
+  /** Gets the rows of a task that have entered {@link #top}, before the task's files. */
+  void onTopRowsAdded(List<TopRows.Row> rows) {}
 
   abstract void startExport();
 
@@ -62,7 +75,13 @@ abstract class ResultStage extends RuntimeStage {
     executor.submitTask(
         TaskExecutor.Priority.NORMAL,
         "write result",
-        () -> writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount()),
-        onWritten);
+        () ->
+            Map.entry(
+                writer.addTopRows(top, parts, task.chunk(), task.chunkCount()),
+                writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount())),
+        result -> {
+          onTopRowsAdded(result.getKey());
+          onWritten.accept(result.getValue());
+        });
   }
 }

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,7 @@ class ExportStageTest {
   private static final int WORKER_COUNT = 6;
   private static final int BLOCK_COUNT = 12;
   private static final int ROWS_PER_BLOCK = 50;
+  private static final int TOP_COUNT = 70;
   private static final int ROW_COUNT = BLOCK_COUNT * ROWS_PER_BLOCK;
 
   @TempDir Path directory;
@@ -56,6 +58,7 @@ class ExportStageTest {
     }
 
     assertRanks(target);
+    assertTopRows(target);
     assertThat(NpyArray.read(target.resolve("assignments.npy")).values().toIntArray())
         .isEqualTo(IntStream.range(0, ROW_COUNT).toArray());
   }
@@ -256,6 +259,40 @@ class ExportStageTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"on-workers", "publish-shared"})
+  void everyDirectoryGetsTheTopRowsAndAcceptsARepeatedExport(String option) {
+    int diskCount = option.equals("on-workers") ? 3 : 1;
+    ExportSpec.Builder spec =
+        ExportSpec.newBuilder()
+            .setSourceJobId("job")
+            .putOptions(option, "true")
+            .putOptions("top", Integer.toString(TOP_COUNT))
+            .putOptions("job-json", "{\"id\" : \"job\", \"globalRounds\" : 1}");
+    for (int repetition = 0; repetition < 2; repetition++) {
+      harness.startAttempt(
+          createAssignment(harness, spec),
+          context ->
+              ExportStage.createStage(
+                  replaceLocation(
+                      context,
+                      directory.resolve("disk-" + context.getWorkerIndex() % diskCount, "out"))));
+      harness.awaitFinalCommit();
+      for (int disk = 0; disk < diskCount; disk++) {
+        assertTopRows(directory.resolve("disk-" + disk, "out"));
+      }
+    }
+  }
+
+  private static void assertTopRows(Path target) {
+    assertThat(target.resolve("top.tsv"))
+        .hasContent(
+            IntStream.iterate(ROW_COUNT - 1, id -> id - 1)
+                .limit(TOP_COUNT)
+                .mapToObj(id -> id + "\t" + id * 0.5 + "\n")
+                .collect(Collectors.joining()));
+  }
+
   private void assertJobOnEveryDisk(String jobId) {
     for (int worker = 0; worker < WORKER_COUNT; worker++) {
       assertThat(directory.resolve("disk-" + worker + "/out/job.json")).content().contains(jobId);
@@ -316,7 +353,12 @@ class ExportStageTest {
 
   private void startExport(String location) {
     harness.startAttempt(
-        createAssignment(harness, ExportSpec.newBuilder().setLocation(location)), ExportStage::new);
+        createAssignment(
+            harness,
+            ExportSpec.newBuilder()
+                .setLocation(location)
+                .putOptions("top", Integer.toString(TOP_COUNT))),
+        ExportStage::new);
   }
 
   private static StageAssignment.Builder createAssignment(
