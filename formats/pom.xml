@@ -45,6 +45,12 @@
       <artifactId>commons-compress</artifactId>
       <version>1.28.0</version>
     </dependency>
+    <!-- Only the metadata of Arrow. Its vectors need Unsafe and access to the internals of java.nio. -->
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>19.0.0</version>
+    </dependency>
     <!-- parquet-java, with stubs in place of Hadoop. -->
     <dependency>
       <groupId>blue.strategic.parquet</groupId>

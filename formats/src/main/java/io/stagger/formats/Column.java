@@ -36,10 +36,16 @@ public record Column(
     VECTOR,
     /** Only missing values. */
     EMPTY,
-    OTHER;
+    OTHER,
+    /** A list of strings. */
+    TEXT_LIST;
 
     public boolean isNumeric() {
       return isInteger() || this == REAL || this == NUMBER;
+    }
+
+    public boolean isList() {
+      return this == VECTOR || this == TEXT_LIST;
     }
 
     public boolean isInteger() {
@@ -47,7 +53,7 @@ public record Column(
     }
 
     public IdType getIdType() {
-      return this == TEXT || this == DIGITS ? IdType.STRING : IdType.INTEGER;
+      return this == TEXT || this == DIGITS || this == TEXT_LIST ? IdType.STRING : IdType.INTEGER;
     }
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns names or 1-based indexes of the columns to read; empty for all columns
  * @param idColumn the name or 1-based index of the column that identifies a point
  * @param targetSeparator the character between the targets that one field of an edge lists
+ * @param hasAdjacencyLists whether a line of text is a source and all of its targets
  * @param hasNumericFileOrder whether files of points are read by the numbers in their names
  * @param allowsRounding whether a coordinate may lose significant digits as a float32
  * @param rejectsZeroVectors whether a point whose coordinates are all 0 is a bad row
@@ -37,6 +38,7 @@ public record ReadOptions(
     List<String> columns,
     @Nullable String idColumn,
     @Nullable Character targetSeparator,
+    boolean hasAdjacencyLists,
     @Nullable Boolean hasNumericFileOrder,
     boolean weighted,
     boolean undirected,
@@ -89,6 +91,11 @@ public record ReadOptions(
   public ReadOptions {
     columnNames = List.copyOf(columnNames);
     columns = List.copyOf(columns);
+    if (hasAdjacencyLists
+        && (weighted || idColumn != null || !columns.isEmpty() || !columnNames.isEmpty())) {
+      throw StaggerException.invalidInput(
+          "--adjacency-list reads every field as a vertex id, so it excludes --weighted, --columns, --column-names and --id-column");
+    }
     if (maxBadRowCount < 0) {
       throw StaggerException.invalidInput(
           "--max-bad-rows must not be negative, but is " + maxBadRowCount);
@@ -112,6 +119,7 @@ public record ReadOptions(
         splitList(options.get("columns")),
         options.get("id-column"),
         findChoice(options, "target-separator", TARGET_SEPARATORS),
+        isSet(options, "adjacency-list"),
         findChoice(options, "file-order", Map.of("name", false, "numeric", true)),
         isSet(options, "weighted"),
         isSet(options, "undirected"),
@@ -184,6 +192,7 @@ public record ReadOptions(
         columns,
         idColumn,
         targetSeparator,
+        hasAdjacencyLists,
         hasNumericFileOrder,
         weighted,
         undirected,

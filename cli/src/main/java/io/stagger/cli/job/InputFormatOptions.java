@@ -94,6 +94,11 @@ public final class InputFormatOptions extends NamedOptions {
           "space, comma, semicolon, pipe or ctrl-b: the target field lists several targets.")
   @Nullable String targetSeparator;
 
+  @Option(
+      names = "--adjacency-list",
+      description = "Each line of text is a source and all of its targets.")
+  @Nullable Boolean hasAdjacencyLists;
+
   @Option(names = "--weighted", description = "The third column of an edge is its weight.")
   @Nullable Boolean weighted;
 }

@@ -202,7 +202,10 @@ public final class EdgeColumns {
     return (isKnown ? "; select them, as in " : "; select them by name or 1-based index, as in ")
         + options.formatOption(
             "columns", isKnown ? head.formatSelection(example) : ColumnOrder.formatRoles(shape))
-        + (shape == RowShape.EDGE ? ", or pass --weighted if the third column is a weight" : "");
+        + (shape == RowShape.EDGE ? ", or pass --weighted if the third column is a weight" : "")
+        + (shape == RowShape.EDGE && head.delimiter() != null && !head.hasNames()
+            ? ", or --adjacency-list if each line is a source and its targets"
+            : "");
   }
 
   /** The index of a pandas Series may hold ids, or may only number the rows of a list of ids. */

@@ -20,9 +20,12 @@ public enum Compression {
   NONE,
   GZIP,
   ZSTD,
-  BZIP2;
+  BZIP2,
+  HADOOP_SNAPPY,
+  HADOOP_DEFLATE;
 
-  public static final Set<String> SUFFIXES = Set.of(".gz", ".gzip", ".zst", ".zstd", ".bz2");
+  public static final Set<String> SUFFIXES =
+      Set.of(".gz", ".gzip", ".zst", ".zstd", ".bz2", ".snappy", ".deflate");
   private static final int ZSTD_MAGIC = 0xFD2FB528;
 
   /** As in {@code zstd --long=31}. The decoder touches only as much window as it has output. */
@@ -35,8 +38,17 @@ public enum Compression {
   private static final int ZSTD_SKIPPABLE_MAGIC = 0x184D2A50;
 
   /** Detects the compression from the {@code head} of {@link FileFormat#matchesFile}. */
-  static Compression detect(ByteBuffer head) {
+  static Compression detect(String fileName, ByteBuffer head) {
     int magic = head.getInt(0);
+    // Hadoop's codecs have no magic number: a block length below 2^24, or the header of zlib.
+    if ((magic & 0xFF) == 0 && endsWith(fileName, ".snappy")) {
+      return HADOOP_SNAPPY;
+    }
+    if ((magic & 0x8F) == 8
+        && Character.reverseBytes((char) magic) % 31 == 0
+        && endsWith(fileName, ".deflate")) {
+      return HADOOP_DEFLATE;
+    }
     if ((magic & 0xFFFFFF) == (GZIPInputStream.GZIP_MAGIC | 8 << 16)) {
       return GZIP;
     }
@@ -44,6 +56,11 @@ public enum Compression {
       return BZIP2;
     }
     return magic == ZSTD_MAGIC || (magic & ~0xF) == ZSTD_SKIPPABLE_MAGIC ? ZSTD : NONE;
+  }
+
+  private static boolean endsWith(String fileName, String suffix) {
+    return fileName.regionMatches(
+        true, fileName.length() - suffix.length(), suffix, 0, suffix.length());
   }
 
   /** An id may start like bzip2, whose first block starts with "1AY&SY" or a control character. */
@@ -63,6 +80,7 @@ public enum Compression {
     // Every worker asks this of every file, and a search from the start takes a microsecond.
     int start = Math.max(0, fileName.lastIndexOf('.'));
     return SUFFIXES.contains(fileName.substring(start).toLowerCase(Locale.ROOT))
+            && !endsWith(fileName, ".parquet.snappy")
         ? fileName.substring(0, start)
         : fileName;
   }
@@ -75,7 +93,7 @@ public enum Compression {
     try (FileChannel channel = FileChannel.open(file)) {
       ByteBuffer head = ByteBuffer.allocate(FileFormat.MAGIC_BYTES).order(LITTLE_ENDIAN);
       readStoredBytes(file, channel, 0, head);
-      Compression compression = detect(head);
+      Compression compression = detect(file.toString(), head);
       if (compression == NONE || byteCount == 0) {
         return channel.size() >= byteCount;
       }
@@ -113,6 +131,8 @@ public enum Compression {
   ByteSource decompress(ByteSource stored) {
     return switch (this) {
       case NONE -> stored;
+      case HADOOP_SNAPPY -> new DecompressedSource(stored, HadoopSnappyStream::new);
+      case HADOOP_DEFLATE -> new DecompressedSource(stored, StrictZlibStream::new);
       case GZIP -> new DecompressedSource(stored, StrictGzipStream::new);
       case ZSTD ->
           new DecompressedSource(

@@ -59,7 +59,7 @@ public interface FileFormat {
     } catch (IOException e) {
       throw InputFile.createReadError(file.name(), e);
     }
-    return Compression.detect(head) != Compression.NONE
+    return Compression.detect(file.name(), head) != Compression.NONE
         || FormatRegistry.detectFormat(file.name(), head).readsOutsideSplit(head.flip());
   }
 }

@@ -27,7 +27,7 @@ final class FormatRegistry {
     return FORMATS.stream().anyMatch(format -> format.predictsMagic(normalizeName(fileName)));
   }
 
-  private static String normalizeName(String fileName) {
+  static String normalizeName(String fileName) {
     return Compression.removeSuffix(fileName).toLowerCase(Locale.ROOT);
   }
 }

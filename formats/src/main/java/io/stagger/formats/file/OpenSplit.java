@@ -42,7 +42,7 @@ public final class OpenSplit implements ByteSource {
     if (head.position() < Integer.BYTES && FileFormat.hasCompressionSuffix(getName())) {
       throw createTruncationError(head.position());
     }
-    compression = Compression.detect(head);
+    compression = Compression.detect(getName(), head);
     content = isLaterCompressedSplit() ? (_, _) -> {} : compression.decompress(stored);
   }
 
@@ -66,6 +66,11 @@ public final class OpenSplit implements ByteSource {
 
   public String getName() {
     return split.file().name();
+  }
+
+  /** Returns the name in lower case, without the suffix of a compression. */
+  public String getContentName() {
+    return FormatRegistry.normalizeName(getName());
   }
 
   public FileFormat detectFormat() {

@@ -18,6 +18,10 @@ import java.util.stream.IntStream;
 abstract class BinaryFormat implements PointFormat {
   abstract BinaryLayout readLayout(OpenSplit split);
 
+  static String getSuffix(String fileName) {
+    return fileName.substring(Math.max(0, fileName.lastIndexOf('.')));
+  }
+
   @Override
   public FileHead readPointHead(OpenSplit file, ReadOptions options) {
     return new BinaryRowDecoder(file, readLayout(file), _ -> options.columns().isEmpty(), options)

@@ -1,7 +1,7 @@
 package io.stagger.formats.npy;
 
 /**
- * The arrangement of the fixed-size rows of a {@code .npy} or {@code .fvecs} file.
+ * The arrangement of the fixed-size rows of a {@link BinaryFormat}.
  *
  * @param array the elements as a 2-D array, whose row count may be {@link #UNKNOWN_ROW_COUNT}
  * @param rowPrefixBytes the size of the dimension count that starts each row of an fvecs file

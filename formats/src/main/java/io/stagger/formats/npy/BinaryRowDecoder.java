@@ -37,7 +37,7 @@ final class BinaryRowDecoder implements RowDecoder {
   BinaryRowDecoder(
       OpenSplit split, BinaryLayout layout, IntPredicate isSelected, ReadOptions options) {
     if (options.idColumn() != null) {
-      throw split.createError("--id-column applies only to delimited text and Parquet");
+      throw split.createError("--id-column does not apply to an array, which has no column of ids");
     }
     this.split = split;
     this.layout = layout;
@@ -212,10 +212,14 @@ final class BinaryRowDecoder implements RowDecoder {
     char kind = array.typeCode().charAt(0);
     if (kind == 'f' && elementBytes == Float.BYTES && stride == 1) {
       source.asFloatBuffer().get(target, start, count);
-    } else if (kind == 'f' && elementBytes == Short.BYTES && stride == 1) {
+    } else if ((kind == 'f' || kind == 'V') && elementBytes == Short.BYTES && stride == 1) {
       halves = halves.length < count ? new short[count] : halves;
       source.asShortBuffer().get(halves, 0, count);
-      widenHalves(halves, target, start, count);
+      if (kind == 'f') {
+        widenHalves(halves, target, start, count);
+      } else {
+        widenBfloats(halves, target, start, count);
+      }
     } else {
       for (int index = 0; index < count; index++) {
         double value = convertElement(source, offset + index * elementBytes, kind, elementBytes);
@@ -239,7 +243,13 @@ final class BinaryRowDecoder implements RowDecoder {
     }
   }
 
-  private static double convertElement(ByteBuffer source, int offset, char kind, int elementBytes) {
+  private static void widenBfloats(short[] source, float[] target, int start, int count) {
+    for (int index = 0; index < count; index++) {
+      target[start + index] = Float.intBitsToFloat(source[index] << Short.SIZE);
+    }
+  }
+
+  static double convertElement(ByteBuffer source, int offset, char kind, int elementBytes) {
     long bits =
         switch (elementBytes) {
           case 1 -> source.get(offset);
@@ -247,6 +257,9 @@ final class BinaryRowDecoder implements RowDecoder {
           case 4 -> source.getInt(offset);
           default -> source.getLong(offset);
         };
+    if (kind == 'V') {
+      return Float.intBitsToFloat((int) bits << Short.SIZE);
+    }
     if (kind != 'f') {
       return (double) bits
           + (kind == 'u' ? (bits >>> 63) * Math.scalb(1.0, Byte.SIZE * elementBytes) : 0);

@@ -14,7 +14,8 @@ import java.util.stream.Collectors;
 /**
  * The description at the start of a {@code .npy} file.
  *
- * @param typeCode the kind and byte size of an element, such as {@code f4}
+ * @param typeCode the kind and byte size of an element, such as {@code f4}. NumPy saves bfloat16 as
+ *     {@code V2}.
  * @param dataStart the file position of the first element
  */
 public record NpyHeader(
@@ -25,7 +26,7 @@ public record NpyHeader(
   private static final String MAGIC = "\u0093NUMPY";
   private static final int MAX_DICTIONARY_BYTES = 65_535;
   private static final Pattern DESCR = Pattern.compile("['\"]descr['\"]\\s*:\\s*['\"]?([^'\"]*)");
-  private static final Pattern NUMERIC_TYPE = Pattern.compile("[<>|=](f[248]|[iu][1248]|b1)");
+  private static final Pattern NUMERIC_TYPE = Pattern.compile("[<>|=](f[248]|[iu][1248]|b1|V2)");
   private static final Pattern ORDER =
       Pattern.compile("['\"]fortran_order['\"]\\s*:\\s*(True|False)");
   private static final Pattern SHAPE = Pattern.compile("['\"]shape['\"]\\s*:\\s*\\(([\\dL, ]*)\\)");
@@ -91,20 +92,24 @@ public record NpyHeader(
                   .mapToLong(Long::parseLong)
                   .toArray(),
               start + length);
-      long fileSize = header.getFileSize();
-      if (!file.isCompressed() && file.getStoredSize() != fileSize) {
-        throw file.createError(
-            "the file is %s: shape %s of dtype '%s' needs %d bytes, but it has %d"
-                .formatted(
-                    file.getStoredSize() < fileSize ? "truncated" : "longer than its array",
-                    Arrays.toString(header.shape),
-                    descr,
-                    fileSize,
-                    file.getStoredSize()));
-      }
+      header.checkFileSize(file, descr);
       return header;
     } catch (NumberFormatException | ArithmeticException e) {
       throw file.createError("the shape in the .npy header is too large: " + e.getMessage());
+    }
+  }
+
+  void checkFileSize(OpenSplit file, String descr) {
+    long fileSize = getFileSize();
+    if (!file.isCompressed() && file.getStoredSize() != fileSize) {
+      throw file.createError(
+          "the file is %s: shape %s of dtype '%s' needs %d bytes, but it has %d"
+              .formatted(
+                  file.getStoredSize() < fileSize ? "truncated" : "longer than its array",
+                  Arrays.toString(shape),
+                  descr,
+                  fileSize,
+                  file.getStoredSize()));
     }
   }
 

@@ -26,12 +26,13 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the columns that store them
  * @param range named labels that only the metadata holds
  */
-record PandasIndex(List<String> columnNames, @Nullable Range range) {
+public record PandasIndex(List<String> columnNames, @Nullable Range range) {
   /** The names that PyArrow, Dask and a CSV round trip give an unnamed index. */
   private static final Pattern GENERATED_NAME =
       Pattern.compile("__index_level_\\d+__|__null_dask_index__|Unnamed: 0");
 
-  record Range(String name, long start, long stop, long step) {
+  /** The labels of a named {@code RangeIndex}. */
+  public record Range(String name, long start, long stop, long step) {
     ParquetLeaf createLeaf() {
       return new ParquetLeaf(-1, new SchemaElement(name).setType(Type.INT64), 0, 0);
     }
@@ -46,16 +47,20 @@ record PandasIndex(List<String> columnNames, @Nullable Range range) {
     }
   }
 
-  /**
-   * Uses the streaming parser, because an object mapper takes far longer to load than a shard to
-   * read.
-   */
   static PandasIndex parse(FileMetaData metadata, long rowCount) throws IOException {
     String json = "{}";
     for (KeyValue entry :
         Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())) {
       json = entry.getKey().equals("pandas") ? entry.getValue() : json;
     }
+    return parse(json, rowCount);
+  }
+
+  /**
+   * Uses the streaming parser, because an object mapper takes far longer to load than a shard to
+   * read.
+   */
+  public static PandasIndex parse(String json, long rowCount) throws IOException {
     if (json.equals("{}")) {
       return new PandasIndex(List.of(), null);
     }
@@ -94,7 +99,7 @@ record PandasIndex(List<String> columnNames, @Nullable Range range) {
   }
 
   /** fastparquet calls an unnamed index {@code index}. */
-  Column.Role getRole(String name) {
+  public Column.Role getRole(String name) {
     if (GENERATED_NAME.matcher(name).matches()
         || (name.equals("index") && columnNames.contains(name))) {
       return Column.Role.ROW_INDEX;

@@ -14,6 +14,7 @@ import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,15 @@ final class ParquetColumn {
   /** Returns whether the current value is null, or stands for a list that is null or empty. */
   boolean isNull() {
     return batch.definitionLevels[Objects.checkIndex(entryIndex, batch.count)] < maxDefinitionLevel;
+  }
+
+  /** Returns whether the current value stands for a list that is null or empty. */
+  boolean isEmptyList() {
+    int nullElementLevels =
+        leaf.element().getRepetition_type() == FieldRepetitionType.OPTIONAL ? 1 : 0;
+    return isNull()
+        && batch.repetitionLevels[entryIndex] == 0
+        && batch.definitionLevels[entryIndex] < maxDefinitionLevel - nullElementLevels;
   }
 
   /** Returns whether the row group has a further stored value. */

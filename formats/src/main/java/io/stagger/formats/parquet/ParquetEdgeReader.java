@@ -32,6 +32,10 @@ final class ParquetEdgeReader implements EdgeReader {
   private final int[] idIndexes;
   private final HeaderRowCheck headerRows;
   private final @Nullable TargetList targets;
+  private final boolean hasListColumn;
+
+  /** Whether the list column has a further element in the current row. */
+  private boolean isInList;
 
   ParquetEdgeReader(OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
     this.split = split;
@@ -62,6 +66,7 @@ final class ParquetEdgeReader implements EdgeReader {
     idIndexes = IntStream.range(0, idFields.length).toArray();
     headerRows = new HeaderRowCheck(head, idFields, shape, idType, options);
     targets = TargetList.of(shape, options);
+    hasListColumn = idColumns.length == 2 && columns[1].getLeaf().maxRepetitionLevel() > 0;
   }
 
   @Override
@@ -72,11 +77,13 @@ final class ParquetEdgeReader implements EdgeReader {
   private boolean readRows(EdgeBatch batch) {
     batch.clear();
     while (!batch.isFull() && (hasTargets() || table.startRow())) {
-      if (targets == null && copyIntegerPairs(batch)) {
+      if (targets == null && !hasListColumn && copyIntegerPairs(batch)) {
         continue;
       }
       try {
-        if (targets == null || selectTarget(targets)) {
+        if (hasListColumn
+            ? !columns[1].isEmptyList()
+            : (targets == null || selectTarget(targets))) {
           appendRow(batch);
         }
       } catch (UnmatchedIdException _) {
@@ -85,9 +92,12 @@ final class ParquetEdgeReader implements EdgeReader {
         batch.discardRow(shape);
         table.checkBadRowCount(batch.badRowCount, e, options);
       }
+      isInList = hasListColumn && columns[1].consumeValue();
       if (!hasTargets()) {
-        for (ParquetColumn column : columns) {
-          column.consumeValue();
+        for (int index = 0; index < columns.length; index++) {
+          if (index != 1 || !hasListColumn) {
+            columns[index].consumeValue();
+          }
         }
       }
     }
@@ -95,7 +105,7 @@ final class ParquetEdgeReader implements EdgeReader {
   }
 
   private boolean hasTargets() {
-    return targets != null && targets.hasNext();
+    return isInList || (targets != null && targets.hasNext());
   }
 
   /**

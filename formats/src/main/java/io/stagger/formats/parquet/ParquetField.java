@@ -78,7 +78,9 @@ record ParquetField(
     boolean isSparkVector = childNames.equals(SPARK_VECTOR_FIELDS);
     Column.Kind kind = leaves.size() == 1 ? leaves.getFirst().getKind() : Column.Kind.OTHER;
     int listDepth = leaves.isEmpty() ? 0 : leaves.getLast().maxRepetitionLevel();
-    if (listDepth > 0) {
+    if (listDepth == 1 && kind == Column.Kind.TEXT) {
+      kind = Column.Kind.TEXT_LIST;
+    } else if (listDepth > 0) {
       kind =
           listDepth == 1 && (isSparkVector || kind.isNumeric() || kind == Column.Kind.EMPTY)
               ? Column.Kind.VECTOR

@@ -42,7 +42,9 @@ final class ParquetIdColumn {
     this.options = options;
     column =
         table.openIdColumn(
-            field, idType == IdType.STRING || options.idType() != null || options.isWarmStart());
+            field,
+            idType == IdType.STRING || options.idType() != null || options.isWarmStart(),
+            /* allowsLists= */ isTarget && options.targetSeparator() == null);
     hasText = column.getLeaf().getKind() == Column.Kind.TEXT;
     List<String> sample = idType == IdType.STRING ? readSample(field) : List.of();
     // Some writers annotate no string, so only the content tells text from binary hashes.
@@ -67,11 +69,12 @@ final class ParquetIdColumn {
     List<String> ids = new ArrayList<>();
     boolean isInteger = column.getLeaf().getKind() == Column.Kind.INTEGER;
     int rowCount = table.getRowCount() > 0 && (hasText || isInteger) ? SAMPLE_ROW_COUNT : 0;
-    for (int row = 0; row < rowCount && copy.startRow(); row++) {
+    boolean isInList = false;
+    for (int row = 0; row < rowCount && (isInList || copy.startRow()); row++) {
       if (!values.isNull()) {
         ids.add(UTF_8.decode(values.formatId()).toString());
       }
-      values.consumeValue();
+      isInList = values.consumeValue();
     }
     return ids;
   }

@@ -247,8 +247,12 @@ final class ParquetTable {
     return openLeaves(fieldIndex);
   }
 
-  ParquetColumn openIdColumn(int fieldIndex, boolean allowsText) {
-    Column.Kind kind = footer.fields.get(fieldIndex).kind();
+  ParquetColumn openIdColumn(int fieldIndex, boolean allowsText, boolean allowsLists) {
+    ParquetField field = footer.fields.get(fieldIndex);
+    Column.Kind kind =
+        allowsLists && field.kind().isList() && field.leaves().size() == 1
+            ? field.leaves().getFirst().getKind()
+            : field.kind();
     if (kind == Column.Kind.TEXT ? !allowsText : !kind.isNumeric() && kind != Column.Kind.EMPTY) {
       throw createTypeError(
           fieldIndex,

@@ -86,6 +86,9 @@ public final class PointColumns {
     if (options.weighted()) {
       throw StaggerException.invalidInput("--weighted applies to edges; points have no weights");
     }
+    if (options.hasAdjacencyLists()) {
+      throw StaggerException.invalidInput("--adjacency-list applies to edges, not to points");
+    }
     String idColumn = options.idColumn();
     if (options.maxBadRowCount() > 0 && idColumn == null) {
       throw StaggerException.invalidInput(

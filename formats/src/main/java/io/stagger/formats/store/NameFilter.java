@@ -9,7 +9,10 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Selects the files below a directory: those that match a glob and are not hidden. */
+/**
+ * Selects the files below a directory: those that match a glob and are neither hidden nor
+ * documentation.
+ */
 public final class NameFilter {
   /** The file that lists all files of its directory. */
   public static final String MANIFEST_NAME = "_MANIFEST";
@@ -30,6 +33,11 @@ public final class NameFilter {
               + "|[._].*\\.(crc|md5|sha\\d*|json|ya?ml|xml|md|log|lock|py|sh|sw[op])"
               + "|\\.(_|#|~lock|git|hg|svn|dvc|nfs|trash|stagger|pig_).*"
               + "|\\.(DS_Store|directory|keep|ipynb_checkpoints|Rhistory|RData|Rproj\\.user|idea|vscode|v?env|cache|snapshots?|zfs)");
+
+  /** The files that describe a published data set. A directory with such a name is listed. */
+  private static final Pattern DOCUMENTATION_NAME =
+      Pattern.compile(
+          "README(\\.\\w+)?|(?i:readme(\\.(md|rst|txt))?)|LICEN[CS]E(\\.(md|txt))?|dataset_(infos?|dict)\\.json");
 
   /** The name of a file while rsync or Flink writes it. Group 1 is its final name. */
   private static final Pattern TEMPORARY_NAME =
@@ -96,7 +104,8 @@ public final class NameFilter {
 
   public boolean acceptsFile(Path relativePath) {
     return (relativePath.getNameCount() >= matchersByDepth.size() || isManifest(relativePath))
-        && acceptsDirectory(relativePath);
+        && acceptsDirectory(relativePath)
+        && !DOCUMENTATION_NAME.matcher(String.valueOf(relativePath.getFileName())).matches();
   }
 
   void reportDirectory(Path directory) {

@@ -3,6 +3,7 @@ package io.stagger.formats.text;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.file.UnsupportedFormats;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -176,9 +177,10 @@ final class LineBuffer {
   void checkNoNulByte(int from, int to) {
     int index = findByte((byte) 0, from, to);
     if (index < to) {
+      UnsupportedFormats.checkFormat(file);
       throw createError(
           origin + index,
-          "found a NUL byte; the file is damaged, or is not UTF-8 text, .npy, .fvecs or Parquet, or gzip, zstd or bzip2");
+          "found a NUL byte; the file is damaged, or is neither UTF-8 text nor in a supported binary format");
     }
   }
 

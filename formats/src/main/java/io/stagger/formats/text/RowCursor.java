@@ -43,6 +43,7 @@ final class RowCursor {
   private final int[] numericColumns;
   private final boolean hasTextColumn;
   private final ReadOptions options;
+  private final TextLayout layout;
   private long rowPosition;
   private @Nullable String ambiguity;
 
@@ -57,6 +58,7 @@ final class RowCursor {
       IdType idType,
       ReadOptions options) {
     this.dialect = dialect;
+    this.layout = layout;
     columnCount = head.isEmpty() ? 0 : head.columns().size();
     maxFieldCount = head.hasNames() ? columnCount : layout.findMaxFieldCount();
     names = head.listNames();
@@ -140,12 +142,13 @@ final class RowCursor {
     }
     if (fields.getCount() > 0 && !hasColumnCount()) {
       throw new BadRowException(
-          "expected %d %s-separated columns, but found %d in the row that starts with %s"
+          "expected %d %s-separated columns, but found %d in the row that starts with %s%s"
               .formatted(
                   columnCount,
                   fields.getDelimiter().name().toLowerCase(Locale.ROOT),
                   fields.getTrimmedCount(),
-                  fields.quoteField(0)));
+                  fields.quoteField(0),
+                  layout.formatAdjacencyAdvice()));
     }
     return fields.getCount() > 0;
   }

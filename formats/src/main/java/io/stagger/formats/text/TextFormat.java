@@ -9,6 +9,7 @@ import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.point.PointFormat;
 import io.stagger.formats.point.RowDecoder;
+import io.stagger.formats.row.RowEdgeReader;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ public final class TextFormat implements EdgeFormat, PointFormat {
 
   @Override
   public FileHead readEdgeHead(OpenSplit file, RowShape shape, ReadOptions options) {
+    if (hasAdjacencyLists(shape, options)) {
+      return new AdjacencyListSource(file, options).getHead();
+    }
     return isResultTable(shape, options)
         ? ResultTableReader.readHead(file, options)
         : readHead(new TextLayout(file, shape, options));
@@ -37,6 +41,10 @@ public final class TextFormat implements EdgeFormat, PointFormat {
       }
     }
     return sizes;
+  }
+
+  private static boolean hasAdjacencyLists(RowShape shape, ReadOptions options) {
+    return shape == RowShape.EDGE && options.hasAdjacencyLists();
   }
 
   private static boolean isResultTable(RowShape shape, ReadOptions options) {
@@ -60,6 +68,10 @@ public final class TextFormat implements EdgeFormat, PointFormat {
   @Override
   public EdgeReader createEdgeReader(
       OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
+    if (hasAdjacencyLists(shape, options)) {
+      return new RowEdgeReader(
+          split, new AdjacencyListSource(split, options), shape, idType, options);
+    }
     return isResultTable(shape, options)
         ? ResultTableReader.openSplit(split, idType, options)
         : new TextEdgeReader(split, shape, idType, options);

@@ -39,6 +39,9 @@ final class TextLayout {
     this.options = options;
     sample = new TextSample(file, options, SAMPLE_LINE_COUNT);
     sample.checkBanner(shape != null && shape.getIdCount() == 2);
+    if (options.schema() == null) {
+      sample.checkFormatIsSupported(shape == null);
+    }
     dialect = sample.detectDialect(shape == null ? 2 : shape.getColumnCount());
     rows = sample.splitRows(dialect);
     verdict = classifyFirstRow();
@@ -99,6 +102,15 @@ final class TextLayout {
   /** Throws if the first rows can be read in more than one way. */
   void checkFirstRows() {
     new LayoutChecks(this, file, shape, options, rows, verdict).checkAll();
+  }
+
+  /** Returns the advice for edges whose first rows differ in length, or else an empty string. */
+  String formatAdjacencyAdvice() {
+    return shape == RowShape.EDGE
+            && options.columns().isEmpty()
+            && dataRows.stream().map(Fields::getTrimmedCount).distinct().count() > 1
+        ? "; pass --adjacency-list if each line is a source and its targets"
+        : "";
   }
 
   /** Returns null for points. */
@@ -272,6 +284,9 @@ final class TextLayout {
     boolean isRowIndex =
         names.size() > 1 && ((index == 0 && name.isEmpty()) || name.startsWith("Unnamed: 0"));
     Column.Role role = isRowIndex ? Column.Role.ROW_INDEX : Column.Role.DATA;
+    if (shape == null && !kind.isNumeric() && VectorField.findLength(dataRows, index) > 0) {
+      return Column.of(name, Column.Kind.VECTOR, role);
+    }
     if (shape != null && kind == Column.Kind.DIGITS) {
       return Column.ofPaddedIds(name, kind, role, Numbers.findPaddedLength(dataRows, index));
     }

@@ -15,6 +15,7 @@ import io.stagger.formats.point.RowDecoder;
 import io.stagger.formats.point.ZeroVectors;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one point a line. A value is rounded to float64 and then to float32, as NumPy does. */
@@ -23,6 +24,12 @@ final class TextRowDecoder implements RowDecoder {
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+(\\.0*)?");
 
   private final int[] columns;
+
+  /** The length of the vector in each of {@link #columns}, or 0 for a number. */
+  private final int[] vectorLengths;
+
+  private final int dimensionCount;
+  private final VectorField vector = new VectorField();
   private final RowCursor rows;
   private final @Nullable TextIdColumn idColumn;
   private final int idField;
@@ -58,14 +65,29 @@ final class TextRowDecoder implements RowDecoder {
     numericNames =
         new HeaderNames(
             hasReals && names.stream().allMatch(INTEGER.asMatchPredicate()) ? names : List.of());
+    vectorLengths =
+        IntStream.of(columns)
+            .map(column ->
+                head.columns().get(column).kind() == Column.Kind.VECTOR
+                    ? VectorField.findLength(layout.listDataRows(), column)
+                    : 0)
+            .toArray();
+    dimensionCount = IntStream.of(vectorLengths).map(length -> Math.max(1, length)).sum();
     if (columns.length > 0) {
-      RowDecoder.checkDimensionCount(split, columns.length);
+      RowDecoder.checkDimensionCount(split, dimensionCount);
     }
   }
 
   @Override
   public int getDimensionCount() {
-    return columns.length;
+    return dimensionCount;
+  }
+
+  @Override
+  public List<Integer> listColumnLengths() {
+    return columns.length > 1 && dimensionCount > columns.length
+        ? IntStream.of(vectorLengths).mapToObj(length -> Math.max(1, length)).toList()
+        : List.of();
   }
 
   @Override
@@ -97,7 +119,7 @@ final class TextRowDecoder implements RowDecoder {
           if (emptyRowPosition >= 0) {
             throw rows.getLines().createError(emptyRowPosition, EmptyRows.PROBLEM);
           }
-          decodeRow(rows.getFields(), target, rowCount * columns.length);
+          decodeRow(rows.getFields(), target, rowCount * dimensionCount);
           if (idColumn != null) {
             idColumn.readId(0, ids);
           }
@@ -113,9 +135,32 @@ final class TextRowDecoder implements RowDecoder {
     return rowCount;
   }
 
+  private void decodeVector(Fields fields, int columnIndex, float[] target, int offset) {
+    int column = columns[columnIndex];
+    int length = vectorLengths[columnIndex];
+    boolean isValid = vector.parseField(fields, column) == length;
+    for (int index = 0; isValid && index < length; index++) {
+      float value = (float) vector.getValue(index);
+      isValid = Float.isFinite(value);
+      if (rounding.isDistortedFloat64(vector.getValue(index))) {
+        rows.deferError(RoundingCheck.describeDistortion(Integer.toString(column + 1), value));
+      }
+      target[offset + index] = value;
+    }
+    if (!isValid) {
+      throw rows.createFieldError(column, "a list of %d finite float32 numbers".formatted(length));
+    }
+  }
+
   private void decodeRow(Fields fields, float[] target, int offset) {
     numericNames.checkNotRepeated(fields, columns);
+    int position = offset;
     for (int dimension = 0; dimension < columns.length; dimension++) {
+      if (vectorLengths[dimension] > 0) {
+        decodeVector(fields, dimension, target, position);
+        position += vectorLengths[dimension];
+        continue;
+      }
       double parsed = fields.parseDouble(columns[dimension]);
       float value = (float) parsed;
       if (!Float.isFinite(value)) {
@@ -127,9 +172,9 @@ final class TextRowDecoder implements RowDecoder {
         rows.deferError(
             RoundingCheck.describeDistortion(Integer.toString(columns[dimension] + 1), value));
       }
-      target[offset + dimension] = value;
+      target[position++] = value;
     }
-    if (rejectsZeroVectors && ZeroVectors.isZeroVector(target, offset, columns.length)) {
+    if (rejectsZeroVectors && ZeroVectors.isZeroVector(target, offset, dimensionCount)) {
       throw new BadRowException(
           ZeroVectors.describeProblem(idField < 0 ? null : fields.getText(idField)));
     }

@@ -44,7 +44,11 @@ final class TextSample {
   private static final Pattern TUPLE = Pattern.compile("\\s*[(\\[][^,]*,.*[)\\]]\\s*");
 
   /** A line with its terminator and padding. {@code end} is the file position of the next line. */
-  private record Line(long end, byte[] bytes) {}
+  private record Line(long end, byte[] bytes) {
+    String getText() {
+      return new String(bytes, 0, bytes.length - Long.BYTES, UTF_8).strip();
+    }
+  }
 
   private final OpenSplit file;
   private final ReadOptions options;
@@ -164,6 +168,31 @@ final class TextSample {
     }
   }
 
+  /** Rejects the text formats whose lines are not rows of columns. */
+  void checkFormatIsSupported(boolean holdsPoints) {
+    List<String> texts = lines.stream().limit(2).map(Line::getText).toList();
+    if (!holdsPoints
+        && options.columns().isEmpty()
+        && !texts.isEmpty()
+        && texts.getFirst().matches("[cp](\\s.*)?")
+        && lines.stream()
+            .map(Line::getText)
+            .dropWhile(text -> text.matches("c(\\s.*)?"))
+            .limit(1)
+            .anyMatch(text -> text.matches("p\\s+(sp|edges?|col|max|min|tw)\\s+\\d+\\s+\\d+"))) {
+      throw file.createError(
+          "the file is in the DIMACS format, which is not supported; keep only the lines of edges, without their leading 'a' or 'e'");
+    }
+    if (holdsPoints
+        && options.columns().isEmpty()
+        && !texts.isEmpty()
+        && texts.stream()
+            .allMatch(text -> text.matches("[-+\\d.,eE]++(?:\\s++(?:\\d++|qid):[-+\\d.eE]++)++"))) {
+      throw file.createError(
+          "the file is in the LIBSVM format, which is not supported; save the points as a dense .npy array");
+    }
+  }
+
   /** Returns the order and the entry count of a Matrix Market file, or else an empty list. */
   List<Long> listDeclaredSize() {
     return getBanner().startsWith("%%matrixmarket")
@@ -248,7 +277,7 @@ final class TextSample {
           && 2 * rows.stream().filter(TextSample::isRecord).count() >= rows.size()) {
         if (!rows.getFirst().getText(0).matches("[(\\[].*")) {
           throw file.createError(
-              "each line is a record such as %s, not delimited text; write the columns as CSV or Parquet"
+              "each line is a record such as %s, not delimited text; name the file .jsonl if it is JSON Lines, or else write the columns as CSV or Parquet"
                   .formatted(rows.getFirst().quoteField(0)));
         }
         return new Dialect(

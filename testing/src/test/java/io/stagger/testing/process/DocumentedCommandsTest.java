@@ -40,13 +40,13 @@ class DocumentedCommandsTest {
       cluster dashboard --cluster c
       pagerank --cluster c --input links --output ranks --damping 0.8 --tolerance 1e-7 --sync partial --deadline 5m --tuning partitioner=range --upload never
       verify pagerank --input links --result ranks
-      pagerank --cluster c --input links --warm-start ranks --damping 0.8 --output warm --output-format parquet
+      pagerank --cluster c --input links --warm-start ranks --damping 0.8 --output warm --output-format parquet --top 3
       verify pagerank --expected ranks --result warm --tolerance 1e-5
       pagerank --cluster c --input edges.csv --header --columns a,b,w --weighted --delimiter comma --quotes double --comments false --trim true --ids integer --max-bad-rows 1 --undirected --vertices ids.csv --teleport ids.csv --file-option teleport.columns=id --file-count 1 --output seeded --output-on-workers
       pagerank --cluster c --input links --rounds 2 --detach --idempotency-key fixed --json
       job wait JOB --cluster c
       job status JOB --cluster c
-      job result JOB --cluster c --round final --output ranks --overwrite
+      job result JOB --cluster c --round final --output ranks --overwrite --top 3
       job trace JOB --cluster c --output trace.json
       job list --cluster c
       job delete JOB --cluster c
@@ -58,6 +58,7 @@ class DocumentedCommandsTest {
       assign --cluster c --input points --centroids sampled --output assigned
       kmeans --cluster c --input rows.csv --column-names id,x,y --id-column id --allow-rounding --init init.csv --k 2 --output labels
       wcc --cluster c --input lists.tsv --target-separator comma --output listed
+      wcc --cluster c --input lists.tsv --adjacency-list --header true --target-separator comma --output adjacent
       kmeans --cluster c --input points --k 2 --output-on-workers --output night
       output list --cluster c
       output delete night --cluster c

@@ -1,0 +1,2 @@
+/** Arrow IPC streams and files, which include version 2 of Feather. */
+package io.stagger.formats.arrow;

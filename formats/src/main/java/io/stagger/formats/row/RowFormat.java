@@ -1,0 +1,51 @@
+package io.stagger.formats.row;
+
+import io.stagger.formats.FileHead;
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.EdgeFormat;
+import io.stagger.formats.edge.EdgeReader;
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.point.PointFormat;
+import io.stagger.formats.point.RowDecoder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A format whose edges and points come from a {@link RowSource}. */
+public abstract class RowFormat implements EdgeFormat, PointFormat {
+  protected abstract RowSource openRows(OpenSplit split);
+
+  @Override
+  public FileHead readEdgeHead(OpenSplit file, RowShape shape, ReadOptions options) {
+    return openRows(file).getHead();
+  }
+
+  @Override
+  public FileHead readPointHead(OpenSplit file, ReadOptions options) {
+    return openRows(file).getHead();
+  }
+
+  @Override
+  public long[] measureColumns(OpenSplit file, @Nullable RowShape shape, ReadOptions options) {
+    RowSource source = openRows(file);
+    return IntStream.range(0, source.getHead().columns().size())
+        .mapToLong(column ->
+            source.sampleColumn(column).stream()
+                .flatMap(value -> RowValues.listElements(value).stream())
+                .mapToLong(value -> value instanceof byte[] text ? text.length : Long.BYTES)
+                .sum())
+        .toArray();
+  }
+
+  @Override
+  public EdgeReader createEdgeReader(
+      OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
+    return new RowEdgeReader(split, openRows(split), shape, idType, options);
+  }
+
+  @Override
+  public RowDecoder createRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
+    return new RowPointDecoder(split, openRows(split), idType, options);
+  }
+}

@@ -1,0 +1,38 @@
+package io.stagger.formats.row;
+
+import io.stagger.api.StaggerException;
+import io.stagger.formats.BadRowException;
+import io.stagger.formats.FileHead;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor over the rows of a split.
+ *
+ * <p>A value is null, a {@code Long}, a {@code BigInteger}, a {@code Float}, a {@code Double}, a
+ * string as {@code byte[]}, a {@code List} of such values, or {@link #UNSUPPORTED_VALUE}. A list
+ * without nulls may be a {@code float[]}.
+ */
+public interface RowSource {
+  Object UNSUPPORTED_VALUE = "of an unsupported type";
+
+  /** Returns the description of the file, which is the same for all of its splits. */
+  FileHead getHead();
+
+  /** Returns the values of {@code column} in the first rows of the file. */
+  List<@Nullable Object> sampleColumn(int column);
+
+  /** States the columns that {@link #getValue} may be called for. Call it before the first row. */
+  default void selectColumns(List<Integer> columns) {}
+
+  /**
+   * Returns false after the last row. Throws {@link BadRowException} after consuming a malformed
+   * one.
+   */
+  boolean readRow();
+
+  @Nullable Object getValue(int column);
+
+  /** Returns an input error for the current row. */
+  StaggerException createRowError(String problem);
+}

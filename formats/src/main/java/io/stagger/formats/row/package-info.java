@@ -1,0 +1,4 @@
+/**
+ * Converts rows of typed values to edges and points, for formats without a decoder of their own.
+ */
+package io.stagger.formats.row;

@@ -1,0 +1,177 @@
+package io.stagger.formats.text;
+
+import io.stagger.api.StaggerException;
+import io.stagger.formats.ColumnNames;
+import io.stagger.formats.FileHead;
+import io.stagger.formats.IdType;
+import io.stagger.formats.InputSchema;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.row.RowSource;
+import io.stagger.formats.row.RowValues;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Lines of a source and any number of targets, as rows of an id and a list. */
+final class AdjacencyListSource implements RowSource {
+  private static final int SAMPLE_LINE_COUNT = 1024;
+  private static final Pattern DELIMITER = Pattern.compile("[,;| \\t\\x01]");
+
+  private final ReadOptions options;
+  private final List<@Nullable Object> sampleSources;
+  private final List<@Nullable Object> sampleTargets;
+  private final FileHead head;
+  private final LineBuffer lines;
+  private final Fields fields;
+  private long rowPosition;
+
+  AdjacencyListSource(OpenSplit split, ReadOptions options) {
+    this.options = options;
+    var sample = new TextSample(split, options, SAMPLE_LINE_COUNT);
+    Dialect dialect = sample.detectDialect(2);
+    List<Fields> firstRows = sample.splitRows(dialect);
+    boolean hasHeader = Boolean.TRUE.equals(options.hasHeader()) && !firstRows.isEmpty();
+    List<Fields> rows =
+        firstRows.stream().skip(hasHeader ? 1 : 0).filter(row -> row.getCount() > 0).toList();
+    checkFirstRows(split, rows);
+    sampleSources = rows.stream().<@Nullable Object>map(row -> convertId(row, 0)).toList();
+    sampleTargets = rows.stream().<@Nullable Object>map(AdjacencyListSource::listTargets).toList();
+    head =
+        new FileHead(
+            split.getName(),
+            rows.isEmpty() ? FileHead.Evidence.NO_ROWS : FileHead.Evidence.ROWS,
+            FileHead.Header.DECLARED,
+            List.of(
+                RowValues.describeColumn("source", sampleSources),
+                RowValues.describeColumn("target", sampleTargets)));
+    lines =
+        new LineBuffer(
+            split,
+            hasHeader ? sample.getFirstLineEnd() : sample.getTextStart(),
+            split.getStart(),
+            split.getEnd());
+    fields = new Fields(dialect);
+  }
+
+  /** Rejects the rows that would become string ids of their own. */
+  private void checkFirstRows(OpenSplit split, List<Fields> rows) {
+    if (rows.isEmpty() || !options.checksTextIds()) {
+      return;
+    }
+    Fields first = rows.getFirst();
+    if (rows.stream().allMatch(row -> row.getText(0).endsWith(":"))) {
+      throw split.createError(
+          "the sources end in ':', as in %s; remove it, or pass --ids string if it is part of the id"
+              .formatted(first.quoteField(0)));
+    }
+    boolean precedesIntegers =
+        rows.size() > 1
+            && !first.parseInteger(0)
+            && rows.stream().skip(1).allMatch(row -> row.parseInteger(0));
+    if (options.hasHeader() == null
+        && (precedesIntegers
+            || ColumnNames.SOURCE.matchesName(first.getText(0))
+            || ColumnNames.KEY.matchesName(first.getText(0)))) {
+      throw split.createError(
+          "the first row, which starts with %s, may be a header or data; %s"
+              .formatted(
+                  first.quoteField(0),
+                  options.formatChoice("header", "true", "it is a header", "false")));
+    }
+  }
+
+  private static Object convertId(Fields row, int field) {
+    return row.parseInteger(field)
+        ? RowValues.convertInteger(
+            row.getParsedInteger(), row.getBytes()[row.getStart(field)] != '-')
+        : Arrays.copyOfRange(
+            row.getBytes(), row.getStart(field), row.getStart(field) + row.getLength(field));
+  }
+
+  private static List<Object> listTargets(Fields row) {
+    return IntStream.range(1, row.getCount())
+        .filter(field -> row.getLength(field) > 0)
+        .mapToObj(field -> convertId(row, field))
+        .toList();
+  }
+
+  @Override
+  public FileHead getHead() {
+    return head;
+  }
+
+  @Override
+  public List<@Nullable Object> sampleColumn(int column) {
+    return column == 0 ? sampleSources : sampleTargets;
+  }
+
+  @Override
+  public void selectColumns(List<Integer> columns) {
+    lines.declareSequentialRange();
+  }
+
+  @Override
+  public boolean readRow() {
+    while (lines.hasLine()) {
+      rowPosition = lines.getFilePosition();
+      int start = lines.getPosition();
+      boolean isComment = RowCursor.isComment(fields, lines, options);
+      int next = fields.splitLine(lines.getBytes(), start);
+      lines.setPosition(next < 0 ? lines.findNextLine(start) : next);
+      if (isComment) {
+        checkComment();
+      } else if (next < 0 || (options.quoting() == null && fields.hasQuotedBackslashes())) {
+        // The field may span lines, so this is no bad row that could be skipped.
+        throw createRowError(
+            "a quoted field must end with '\"' before a delimiter or the line's end, and needs an option if it has escapes; pass %s, %s or %s"
+                .formatted(
+                    options.formatOption("quotes", "double"),
+                    options.formatOption("quotes", "backslash"),
+                    options.formatOption("quotes", "none")));
+      } else if (fields.getCount() > 0) {
+        if (head.isEmpty()) {
+          throw createRowError("the rows above are malformed, so the delimiter is unknown");
+        }
+        checkLoneSource();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A line without targets adds no edge, so nothing else would notice another delimiter in it. */
+  private void checkLoneSource() {
+    if (fields.getTrimmedCount() == 1
+        && !fields.isQuoted(0)
+        && options.delimiter() == null
+        && DELIMITER.matcher(fields.getText(0)).find()) {
+      throw createRowError(
+          "the line %s may have another delimiter than the first lines; use one delimiter, and pass %s if an id contains another"
+              .formatted(fields.quoteField(0), options.formatOption("delimiter", "NAME")));
+    }
+  }
+
+  private void checkComment() {
+    InputSchema schema = options.schema();
+    boolean hasStringIds = schema != null && schema.idType() == IdType.STRING;
+    if (options.hasComments() == null
+        && fields.getCount() > 0
+        && (RowCursor.SPREADSHEET_ERROR.matcher(fields.getText(0)).lookingAt()
+            || (hasStringIds && fields.getText(0).matches("#+[^\\s#].*")))) {
+      throw createRowError(RowCursor.describeAmbiguousComment(fields, options));
+    }
+  }
+
+  @Override
+  public Object getValue(int column) {
+    return column == 0 ? convertId(fields, 0) : listTargets(fields);
+  }
+
+  @Override
+  public StaggerException createRowError(String problem) {
+    return lines.createError(rowPosition, problem);
+  }
+}

@@ -1,0 +1,185 @@
+package io.stagger.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import io.stagger.api.StaggerException;
+import io.stagger.formats.BadRowException;
+import io.stagger.formats.FileHead;
+import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.row.RowSource;
+import io.stagger.formats.row.RowValues;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of JSON Lines. The columns are the keys of the file's first rows. */
+final class JsonLinesSource implements RowSource {
+  private static final int MAX_SAMPLE_ROW_COUNT = 1024;
+  private static final int MAX_SAMPLE_BYTES = 128 * 1024;
+
+  /** Python writes {@code NaN}, which is harmless in a column that is not selected. */
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+          .build();
+
+  private final List<Map<String, @Nullable Object>> sampleRows = new ArrayList<>();
+  private final List<String> names;
+  private final FileHead head;
+  private LineBuffer lines;
+  private @Nullable Set<String> selectedNames;
+  private Map<String, @Nullable Object> row = Map.of();
+  private long rowPosition;
+
+  JsonLinesSource(OpenSplit split) {
+    lines = new LineBuffer(split, 0, 0, MAX_SAMPLE_BYTES);
+    StaggerException firstError = null;
+    while (sampleRows.size() < MAX_SAMPLE_ROW_COUNT && lines.hasLine()) {
+      try {
+        if (readRow()) {
+          sampleRows.add(row);
+        }
+      } catch (BadRowException e) {
+        firstError =
+            firstError == null ? createRowError(String.valueOf(e.getMessage())) : firstError;
+      }
+    }
+    names = sampleRows.stream().flatMap(values -> values.keySet().stream()).distinct().toList();
+    if (names.isEmpty()) {
+      throw firstError == null
+          ? split.createError("the first JSON objects have no keys")
+          : firstError;
+    }
+    head =
+        new FileHead(
+            split.getName(),
+            FileHead.Evidence.ROWS,
+            FileHead.Header.DECLARED,
+            IntStream.range(0, names.size())
+                .mapToObj(
+                    column -> RowValues.describeColumn(names.get(column), sampleColumn(column)))
+                .toList());
+    lines = new LineBuffer(split, 0, split.getStart(), split.getEnd());
+  }
+
+  @Override
+  public FileHead getHead() {
+    return head;
+  }
+
+  @Override
+  public List<@Nullable Object> sampleColumn(int column) {
+    return sampleRows.stream().map(values -> values.get(names.get(column))).toList();
+  }
+
+  @Override
+  public void selectColumns(List<Integer> columns) {
+    selectedNames = columns.stream().map(names::get).collect(Collectors.toSet());
+    lines.declareSequentialRange();
+  }
+
+  @Override
+  public boolean readRow() {
+    while (lines.hasLine()) {
+      rowPosition = lines.getFilePosition();
+      int start = lines.getPosition();
+      lines.setPosition(lines.findNextLine(start));
+      try (JsonParser parser =
+          FACTORY.createParser(lines.getBytes(), start, lines.getPosition() - start)) {
+        if (parser.nextToken() != null) {
+          row = readObject(parser);
+          return true;
+        }
+      } catch (IOException e) {
+        String problem =
+            "the line is not one JSON object: %.120s"
+                .formatted(
+                    (e instanceof JsonProcessingException error
+                            ? error.getOriginalMessage()
+                            : e.toString())
+                        .replaceAll(" \\(start marker.*|\\p{Cc}", ""));
+        if (lines.isAfterUnterminatedLine()) {
+          throw createRowError(
+              problem + "; the file may be truncated, since this line has no line break");
+        }
+        throw new BadRowException(problem);
+      }
+    }
+    return false;
+  }
+
+  private Map<String, @Nullable Object> readObject(JsonParser parser) throws IOException {
+    if (!parser.isExpectedStartObjectToken()) {
+      throw new JsonParseException(parser, "write one object a line, without an enclosing array");
+    }
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      parser.nextToken();
+      if (selectedNames == null || selectedNames.contains(name)) {
+        values.put(name, readValue(parser));
+      } else {
+        parser.skipChildren();
+      }
+    }
+    if (parser.nextToken() != null) {
+      throw new JsonParseException(parser, "a further value follows it");
+    }
+    return values;
+  }
+
+  private static @Nullable Object readValue(JsonParser parser) throws IOException {
+    return switch (parser.currentToken()) {
+      case VALUE_NULL -> null;
+      case VALUE_TRUE -> 1L;
+      case VALUE_FALSE -> 0L;
+      case VALUE_NUMBER_INT ->
+          parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+              ? parser.getBigIntegerValue()
+              : Long.valueOf(parser.getLongValue());
+      case VALUE_NUMBER_FLOAT -> parser.getDoubleValue();
+      case VALUE_STRING -> encodeText(parser.getText());
+      case START_ARRAY -> {
+        List<@Nullable Object> elements = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          elements.add(readValue(parser));
+        }
+        yield elements;
+      }
+      default -> {
+        parser.skipChildren();
+        yield UNSUPPORTED_VALUE;
+      }
+    };
+  }
+
+  /** Encoding replaces an unpaired surrogate with '?', which could merge two ids. */
+  private static Object encodeText(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return new String(bytes, UTF_8).equals(text) ? bytes : UNSUPPORTED_VALUE;
+  }
+
+  @Override
+  public @Nullable Object getValue(int column) {
+    return row.get(names.get(column));
+  }
+
+  @Override
+  public StaggerException createRowError(String problem) {
+    return lines.createError(rowPosition, problem);
+  }
+}

@@ -1,0 +1,84 @@
+package io.stagger.formats.text;
+
+import static io.stagger.formats.TestFiles.createFile;
+import static io.stagger.formats.TestFiles.readEdges;
+import static io.stagger.formats.TestFiles.readPoints;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.InputFile;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JsonLinesTest {
+  private static InputFile createJson(String text) {
+    return createFile("a.jsonl", text.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  @Test
+  void matchesKeysInAnyOrder() {
+    InputFile file =
+        createJson("\uFEFF{'id':'a','v':[1,2.5],'x':{'y':NaN}}\r\n\n{'v':[3,4e1],'id':'b\\u00e9'}");
+    assertThat(readPoints(file, Map.of("columns", "v", "id-column", "id"), 5))
+        .containsExactly("a[1.0, 2.5]", "bé[3.0, 40.0]");
+  }
+
+  @Test
+  void readsExactIdsAndListsOfTargets() {
+    assertThat(
+            readEdges(
+                createJson("{'dst':9007199254740993,'src':1}\n{'src':2,'dst':3}\n"),
+                RowShape.EDGE,
+                Map.of(),
+                5))
+        .containsExactly("1|9007199254740993", "2|3");
+    assertThat(
+            readEdges(
+                createJson("{'url':'a','links':['b','c']}\n{'url':'b','links':[]}\n{'url':'c'}\n"),
+                RowShape.EDGE,
+                Map.of(),
+                5))
+        .containsExactly("a|b", "a|c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'id':2}",
+        "{'id':2,'v':[1]}",
+        "{'id':2,'v':[1,null]}",
+        "{'id':2,'v':[1,NaN]}",
+        "{'id':2,'v':[1,",
+        "[1]",
+        "{'id':2,'id':3,'v':[1,2]}",
+        "{'id':2,'v':[1,2]}{}"
+      })
+  void namesOrSkipsABadRow(String line) {
+    InputFile file = createJson("{'id':1,'v':[1,2]}\n" + line + "\n{'id':3,'v':[5,6]}\n");
+    assertThatThrownBy(() -> readPoints(file, Map.of("id-column", "id"), 5))
+        .hasMessageContaining("line 2");
+    assertThat(readPoints(file, Map.of("id-column", "id", "max-bad-rows", "1"), 5))
+        .containsExactly("1[1.0, 2.0]", "3[5.0, 6.0]");
+  }
+
+  @Test
+  void namesAnEnclosingArray() {
+    assertThatThrownBy(() -> readEdges(createJson("[{'a':1,'b':2}]\n"), RowShape.EDGE, Map.of(), 5))
+        .hasMessageContaining("enclosing array");
+  }
+
+  @Test
+  void neverSkipsATruncatedLastRow() {
+    assertThatThrownBy(() ->
+            readEdges(
+                createJson("{'a':1,'b':2}\n{'a':1,'b':2"),
+                RowShape.EDGE,
+                Map.of("max-bad-rows", "9"),
+                5))
+        .hasMessageContaining("truncated");
+  }
+}
