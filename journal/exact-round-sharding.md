@@ -79,6 +79,6 @@ slices move in a repeated round; a grant reaches a successor. The last two passe
 ## Left to try
 
 - A worker that gets its updates much later than its peers should hold no slices. That is about 0.5 s of each late round.
-- A new grid starts without bounds, which costs an unpruned pass.
+- A new grid starts without bounds, which costs an unpruned pass. Workers report that time, and the leader switches only after the old grid has lost as much.
 - A suspected worker's slices are mapped as merged backups, and again once it is lost.
 - One peer serves a whole snapshot, and each checkpoint stores the initial centroids again.

@@ -378,6 +378,7 @@ final class RoundDriver<M>
         StageProgress.newBuilder()
             .setFraction(next.getStatus().progress())
             .setSummary(next.createSummary())
+            .setCacheRebuildNanos(scheduler.estimateCacheRebuildNanos())
             .build());
   }
 }

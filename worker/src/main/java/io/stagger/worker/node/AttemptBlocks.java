@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -369,14 +368,6 @@ final class AttemptBlocks implements StageBlocks {
         .mapToInt(incarnation -> workersByIncarnation.getOrDefault(incarnation, -1))
         .filter(worker -> worker >= 0)
         .toArray();
-  }
-
-  @Override
-  public IntStream streamAssignedPartitions(IntFunction<BlockRef> blockOfPartition) {
-    long incarnation = workers.get(context.getWorkerIndex()).getIncarnation();
-    return IntStream.range(0, context.getPlacement().getPartitionCount())
-        .filter(
-            partition -> blockOfPartition.apply(partition).getHoldersList().contains(incarnation));
   }
 
   private List<WorkerInfo> listLiveWorkers(IntStream workerIndexes) {

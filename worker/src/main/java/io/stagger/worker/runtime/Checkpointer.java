@@ -2,10 +2,7 @@ package io.stagger.worker.runtime;
 
 import io.stagger.api.result.ResultCodec;
 import io.stagger.transport.proto.BlockRef;
-import io.stagger.transport.proto.CommitKind;
-import io.stagger.transport.proto.Manifest;
 import io.stagger.worker.stage.StageBlocks;
-import io.stagger.worker.stage.StageControl;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -13,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Makes the blocks of a global round durable and commits its manifest, beside the tasks. */
+/** Makes the blocks of a global round durable, beside the tasks. */
 public final class Checkpointer {
   private static final int REPLICA_CANDIDATE_COUNT = 8;
 
@@ -27,19 +24,13 @@ public final class Checkpointer {
   private final FailureDetector detector;
   private final TaskExecutor executor;
   private final StageBlocks blocks;
-  private final StageControl control;
 
   Checkpointer(
-      Topology topology,
-      FailureDetector detector,
-      TaskExecutor executor,
-      StageBlocks blocks,
-      StageControl control) {
+      Topology topology, FailureDetector detector, TaskExecutor executor, StageBlocks blocks) {
     this.topology = topology;
     this.detector = detector;
     this.executor = executor;
     this.blocks = blocks;
-    this.control = control;
   }
 
   /** Encodes a block for the commit {@code sequence}, and stores it here and on a replica. */
@@ -71,14 +62,6 @@ public final class Checkpointer {
                 sequence,
                 parts.subList(partCount, parts.size()),
                 rest -> onDurable.accept(Stream.concat(Stream.of(first), rest.stream()).toList())));
-  }
-
-  /** Commits a global round. {@code onOutcome} is that of {@link StageControl#commit}. */
-  public void commitRound(Manifest manifest, boolean isFinal, Consumer<Boolean> onOutcome) {
-    control.commit(
-        isFinal ? CommitKind.COMMIT_KIND_FINAL : CommitKind.COMMIT_KIND_CHECKPOINT,
-        manifest,
-        onOutcome);
   }
 
   /** Returns the total size of the blocks that this worker may write at once, at least 1. */

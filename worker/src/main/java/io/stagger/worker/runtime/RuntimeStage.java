@@ -31,7 +31,7 @@ public abstract class RuntimeStage implements Stage {
     messenger = new Messenger(context, topology);
     detector = new FailureDetector(context.getEventLoop(), topology, messenger);
     executor = new TaskExecutor(context.getEventLoop(), context);
-    checkpointer = new Checkpointer(topology, detector, executor, context.getBlocks(), context);
+    checkpointer = new Checkpointer(topology, detector, executor, context.getBlocks());
   }
 
   @Override

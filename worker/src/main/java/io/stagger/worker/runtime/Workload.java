@@ -20,13 +20,11 @@ public interface Workload {
   double estimateMovedNanosPerWork();
 
   /** Returns the same for a worker that has just joined, and so has measured nothing. */
-  default double estimateColdNanosPerWork() {
-    return estimateMovedNanosPerWork();
-  }
+  double estimateColdNanosPerWork();
 
   double getWork(int unit);
 
-  /** Returns the most work that this worker has memory to accept. */
+  /** Returns the most work that this worker accepts in one grant. */
   double getAcceptableWork();
 
   /** Returns the time by which a move must shorten this worker's round, to be worth its risk. */
@@ -36,9 +34,7 @@ public interface Workload {
   IntStream streamStealableUnits();
 
   /** Returns whether units of {@code partition} could start at once. If not, starts to load it. */
-  default boolean preparePartition(int partition) {
-    return true;
-  }
+  boolean preparePartition(int partition);
 
   /** Lists the owned units that can move now, in the order in which they should. */
   IntStream streamMovableUnits();

@@ -6,8 +6,6 @@ import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.runtime.Cancellable;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /** A stage's access to replicated blocks. Operations retry until they succeed or the stage ends. */
 public interface StageBlocks {
@@ -63,9 +61,4 @@ public interface StageBlocks {
 
   /** Returns the workers among the holders that {@code block} names, in the same order. */
   int[] listHolderWorkers(BlockRef block);
-
-  /**
-   * Returns the partitions whose blocks name this worker as a holder. Some may not be local yet.
-   */
-  IntStream streamAssignedPartitions(IntFunction<BlockRef> blockOfPartition);
 }

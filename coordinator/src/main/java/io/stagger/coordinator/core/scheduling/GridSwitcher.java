@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class GridSwitcher {
   /**
    * A switch starts once the present grid has cost this much time more than a new one would have.
-   * So doubled workers wait 1 s, and one worker added to 250 waits 2 minutes.
+   * So doubled workers wait 1 s, and one worker added to 250 waits 2 minutes. The time to rebuild
+   * the stage's caches is added.
    */
   private static final long MAX_LOST_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -51,6 +52,7 @@ final class GridSwitcher {
     private long updateNanos;
     private double lostNanos;
     private long vacantNanos;
+    private long cacheRebuildNanos;
     private boolean hasProgress;
     private boolean isRequested;
     private @Nullable Preparation preparation;
@@ -82,6 +84,11 @@ final class GridSwitcher {
       state.hasProgress |=
           state.attemptId == report.getAttemptId()
               && report.getProgress().getSummary().getRounds() > state.initialRoundCount;
+      // A worker that has joined, or is leaving, may have no caches.
+      if (state.attemptId == report.getAttemptId()
+          && report.getProgress().getCacheRebuildNanos() > 0) {
+        state.cacheRebuildNanos = report.getProgress().getCacheRebuildNanos();
+      }
     }
   }
 
@@ -140,7 +147,8 @@ final class GridSwitcher {
     if (hasUnitWithoutStayingSlot(stage.getAssignment().getGrid(), slots)) {
       // The notice may end at any time, and the new grid can fetch its blocks by itself.
       requestHandover(state, stage);
-    } else if (state.lostNanos < MAX_LOST_NANOS && state.vacantNanos < MAX_VACANCY_NANOS) {
+    } else if (state.lostNanos < (double) (MAX_LOST_NANOS + state.cacheRebuildNanos)
+        && state.vacantNanos < MAX_VACANCY_NANOS) {
       state.preparation = null;
     } else {
       if (state.preparation == null || !isCurrent(state.preparation.plan(), eligible)) {

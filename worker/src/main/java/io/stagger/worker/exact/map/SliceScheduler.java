@@ -196,6 +196,14 @@ public final class SliceScheduler<M> {
     return running.estimateRemainingNanos(countPendingSlices(), pendingNanos);
   }
 
+  /** Returns how much longer this round would take without the caches of its slices. */
+  public long estimateCacheRebuildNanos() {
+    double extraNanos = times.estimateNanos(MapKind.REBUILD) - times.getMapNanos();
+    return state.isAbsolute()
+        ? 0
+        : (long) (extraNanos * initialSliceCount) / executor.getThreadCount();
+  }
+
   /** Returns whether a thread has nothing to do, although others may still be mapping. */
   public boolean hasIdleThread() {
     return pendingByPartition.isEmpty() && taskCount < executor.getThreadCount();
