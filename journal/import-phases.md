@@ -25,7 +25,7 @@ with a load of 30 to 60 on 32 hardware threads. The unchanged reader varied by 3
 | Bytes exchanged, from the pieces' sizes | 0.3 | 0.3 to 0.5 | 23 | 31 to 33 |
 
 The limits of the phases are estimates, at about 1 ns for a pass and 5 for a cache miss. The profile is flat: no loop of these phases has over 6%.
-Before the last two changes below, URL ids took 486 ns, of which the reader had 184, and 24 bytes.
+Before the changes below, URL ids took 486 ns, of which the reader had 184, and 24 bytes.
 
 So crawl order meets the budget. Hashed ids do not on a network: their 32 bytes cost as much again as their CPU.
 
@@ -52,8 +52,9 @@ A dense `long` index is the range's first index plus an `int`. `LargeIndexesTest
 | Flat loops for pages with one edge in each run | `route` 70 to 45, `sample` 61 to 55 |
 | Lookups find ids in their first slot without a branch; no ranks; no pass for the row estimate | `collect` 30 to 26 in crawl order, and 46 to 31 hashed |
 | Far edges sorted as one word; near sources scattered as int16 | `build` 33 to 29 in crawl order, and 48 to 30 hashed |
+| `parse` routes uniform hashes itself, since their splitters need no sample. If the sample contradicts them, `route` runs as usual. | One phase fewer, 45 bytes of pieces instead of 62, and `parse` with `route` 167 to 156. The other figures on this page precede it. |
 
-The last four were timed together against their parent, each by its own phase. A piece costs these phases about 250 ns.
+The third to sixth were timed together against their parent, each by its own phase. A piece costs these phases about 250 ns.
 
 ## Clustering
 
@@ -103,7 +104,6 @@ The first two rows were not alternated, and precede later work on the runtime. A
 
 ## Left to try
 
-- Partition in `parse` when the ids are uniform hashes, whose splitters need no sample. That removes `route`, and 16 bytes of disk writes.
 - Take the key splitters from `relabel`, so that `last-vote` can also move.
 - Index a dense interval of ids directly in `collect`: about 7 ns.
 - Place unsampled dangling vertices with a requester, for sparse graphs.

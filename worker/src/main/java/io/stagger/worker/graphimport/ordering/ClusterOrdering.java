@@ -42,7 +42,7 @@ final class ClusterOrdering {
   }
 
   private final class SamplePhase extends RangePhase {
-    private final Input pages = addInput(plan.pages());
+    private final Input pages = addPages();
 
     SamplePhase() {
       super(ClusterOrdering.this.plan, SAMPLE);

@@ -56,7 +56,7 @@ final class HintOrdering {
   }
 
   private final class SamplePhase extends RangePhase {
-    private final Input pages = addInput(plan.pages());
+    private final Input pages = addPages();
     private final Input hintPages = addInput(plan.hintPages());
 
     SamplePhase() {

@@ -6,6 +6,7 @@ import io.stagger.worker.graphimport.pieces.PieceReader;
 import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Phase;
 import io.stagger.worker.pipeline.Step;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -14,7 +15,7 @@ import java.util.function.IntFunction;
  * The inputs of the ordering, and the steps that can follow it.
  *
  * @param splitters the id array of the ranges' splitters
- * @param pages the pages of a range's edges and listed vertices
+ * @param pages the pages of a range's edges and listed vertices, in equally many inputs for each
  * @param hintCount the rows of the warm start, or 0
  * @param hintPages the pages of a range's ids in the warm start, with their positions as keys
  * @param keyOrderStep takes the pages of each key range, which have one keyed run for each vertex
@@ -26,7 +27,7 @@ public record OrderingPlan(
     int rangeCount,
     byte[] splitters,
     long edgeCount,
-    IntFunction<InputRange> pages,
+    IntFunction<List<InputRange>> pages,
     long hintCount,
     IntFunction<InputRange> hintPages,
     Function<IntFunction<InputRange>, Step> keyOrderStep,

@@ -1,5 +1,6 @@
 package io.stagger.worker.graphimport.ordering;
 
+import io.stagger.worker.graphimport.pieces.PageCodec;
 import io.stagger.worker.graphimport.pieces.PieceReader;
 import io.stagger.worker.graphimport.pieces.PieceWriter;
 import io.stagger.worker.pipeline.InputRange;
@@ -11,13 +12,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** A phase of the ordering, with one task for each range. */
 abstract class RangePhase implements Phase {
-  /** An input of this phase. */
-  record Input(int index) {
+  /** Consecutive inputs of this phase. */
+  record Input(int firstIndex, int endIndex) {
     List<Piece> getPieces(TaskContext context) {
-      return context.getPieces(index);
+      return PageCodec.listPieces(context, firstIndex, endIndex);
     }
 
     /** Opens an input that is not exchanged, which is one piece. */
@@ -46,7 +48,15 @@ abstract class RangePhase implements Phase {
   /** Declares an input. Only for the construction of a phase. */
   final Input addInput(IntFunction<InputRange> input) {
     inputs.add(input);
-    return new Input(inputs.size() - 1);
+    return new Input(inputs.size() - 1, inputs.size());
+  }
+
+  /** Declares the pages of the plan as an input. */
+  final Input addPages() {
+    int firstIndex = inputs.size();
+    IntStream.range(0, plan.pages().apply(0).size())
+        .forEach(index -> inputs.add(range -> plan.pages().apply(range).get(index)));
+    return new Input(firstIndex, inputs.size());
   }
 
   final Input addInput(String phase, Output output) {

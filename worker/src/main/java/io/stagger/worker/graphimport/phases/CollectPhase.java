@@ -10,6 +10,7 @@ import io.stagger.worker.graphimport.pieces.Permutations;
 import io.stagger.worker.graphimport.pieces.PieceWriter;
 import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Phase;
+import io.stagger.worker.pipeline.Piece;
 import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.TaskContext;
 import java.util.Arrays;
@@ -57,22 +58,22 @@ final class CollectPhase implements Phase {
   }
 
   private final RangePlan plan;
-  private final IntFunction<InputRange> pages;
+  private final IntFunction<List<InputRange>> pages;
   private final boolean claimsSources;
 
-  private CollectPhase(RangePlan plan, IntFunction<InputRange> pages, boolean claimsSources) {
+  private CollectPhase(RangePlan plan, IntFunction<List<InputRange>> pages, boolean claimsSources) {
     this.plan = plan;
     this.pages = pages;
     this.claimsSources = claimsSources;
   }
 
   /** The {@code pages} of a range have the runs of the sources in its id range. */
-  static CollectPhase createInIdOrder(RangePlan plan, IntFunction<InputRange> pages) {
+  static CollectPhase createInIdOrder(RangePlan plan, IntFunction<List<InputRange>> pages) {
     return new CollectPhase(plan, pages, false);
   }
 
   /** The {@code pages} of all ranges have one run for each of their vertices, with its sort key. */
-  static CollectPhase createInKeyOrder(RangePlan plan, IntFunction<InputRange> pages) {
+  static CollectPhase createInKeyOrder(RangePlan plan, IntFunction<List<InputRange>> pages) {
     return new CollectPhase(plan, pages, true);
   }
 
@@ -88,13 +89,13 @@ final class CollectPhase implements Phase {
 
   @Override
   public List<InputRange> listInputs(int task) {
-    return List.of(pages.apply(task));
+    return pages.apply(task);
   }
 
   @Override
   public byte[] runTask(int task, TaskContext context) {
     IdPool pool = plan.createPool();
-    EdgeRuns runs = readOrderedRuns(pool, context);
+    EdgeRuns runs = readOrderedRuns(task, pool, context);
     checkOutDegrees(runs, pool);
     writeWeights(runs, context);
     NumberedIds numbered = NumberedIds.numberIds(runs);
@@ -153,9 +154,9 @@ final class CollectPhase implements Phase {
     return Map.of("edgeCount", (double) plan.edgeCount());
   }
 
-  private EdgeRuns readOrderedRuns(IdPool pool, TaskContext context) {
-    EdgeRuns runs =
-        new PageCodec(pool).readPages(context.getPieces(0), plan.getSettings().weighted());
+  private EdgeRuns readOrderedRuns(int task, IdPool pool, TaskContext context) {
+    List<Piece> pieces = PageCodec.listPieces(context, 0, listInputs(task).size());
+    EdgeRuns runs = new PageCodec(pool).readPages(pieces, plan.getSettings().weighted());
     return claimsSources
         ? runs.reorderRuns(INTEGERS.computeOrder(runs.keys, runs.runCount))
         : runs.groupBySource(pool);

@@ -94,10 +94,14 @@ final class PageBuffer {
     return writer;
   }
 
-  PieceWriter writePage(PieceWriter writer) {
+  /** Gives each edge a run of its own, unless the runs save much. */
+  void splitShortRuns() {
     if (hasEdges && runs.runCount > runs.getEdgeCount() * 3 / 4) {
       runs.splitRuns();
     }
+  }
+
+  PieceWriter writePage(PieceWriter writer) {
     return codec.writePage(runs, 0, runs.runCount, writer);
   }
 

@@ -13,6 +13,7 @@ import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.TaskContext;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Encodes the rows of each split as pages, in input order. A split can have any size, so its pages
@@ -29,6 +30,9 @@ final class ParsePhase implements Phase {
 
   /** The smallest and the largest source of each page of {@link #PAGES}. */
   static final int BOUNDS = 2;
+
+  /** The pages of {@link UniformRouter}, in the partitions of its ranges. */
+  static final int UNIFORM_PAGES = 3;
 
   private final PipelineOptions options;
   private final ImportSettings settings;
@@ -62,7 +66,9 @@ final class ParsePhase implements Phase {
 
   @Override
   public byte[] reduceSummaries(List<byte[]> summaries) {
-    return new RangePlanner(options, summaries).planRanges().encode();
+    return new RangePlanner(options, summaries)
+        .planRanges(RangePlanner.guessRangeCount(options, inputBytes))
+        .encode();
   }
 
   @Override
@@ -76,16 +82,21 @@ final class ParsePhase implements Phase {
           metadata.encode().array(), Map.of("vertexCount", 0.0, "edgeCount", 0.0));
     }
     if (plan.rangeCount() == 1 && !plan.reordersVertices()) {
-      InputRange allPages = new InputRange(NAME, PAGES, 0, getTaskCount(), 0, Integer.MAX_VALUE);
+      List<InputRange> allPages =
+          Stream.of(PAGES, UNIFORM_PAGES)
+              .map(output -> new InputRange(NAME, output, 0, getTaskCount(), 0, Integer.MAX_VALUE))
+              .toList();
       return CollectPhase.createInIdOrder(plan, _ -> allPages);
     }
-    return new RoutePhase(plan);
+    RoutePhase route = new RoutePhase(plan);
+    return route.getTaskCount() > 0 ? route : route.planNextStep(new byte[0]);
   }
 
   private final class SplitEncoder {
     private final TaskContext context;
     private final SplitKind kind;
     private final RowSampler sampler;
+    private final UniformRouter router;
     private final PieceWriter writer = new PieceWriter();
     private final long maxSegmentBytes;
     private int segmentCount;
@@ -101,6 +112,12 @@ final class ParsePhase implements Phase {
       sampler = RangePlanner.createSampler(settings, inputBytes, task);
       maxSegmentBytes =
           Math.min(settings.taskMemoryBytes() / 2, RangePlanner.computeEfficientBytes(inputBytes));
+      router =
+          new UniformRouter(
+              context,
+              settings.weighted(),
+              RangePlanner.guessRangeCount(options, inputBytes),
+              maxSegmentBytes / RangePlanner.estimateMemoryBytes(settings, 1, 0, 0));
     }
 
     byte[] encodeSplit() {
@@ -111,6 +128,8 @@ final class ParsePhase implements Phase {
       return new SplitSummary(
               rowCount,
               segmentCount,
+              router.getSegmentCount(),
+              router.getBitCount(),
               sourceCount,
               pageTextBytes,
               rowTextBytes,
@@ -135,6 +154,7 @@ final class ParsePhase implements Phase {
         }
       }
       flushPage(page);
+      router.flushSegment();
     }
 
     private void flushPage(PageBuffer page) {
@@ -155,15 +175,19 @@ final class ParsePhase implements Phase {
       long memoryBytes =
           RangePlanner.estimateMemoryBytes(
               settings, page.getRowCount(), pageSourceCount, page.getTextBytes());
+      rowCount += page.getRowCount();
+      sourceCount += pageSourceCount;
+      pageTextBytes += page.getTextBytes();
+      sampler.samplePage(page, memoryBytes);
+      page.splitShortRuns();
+      if (!settings.textIds() && router.offerPage(page.runs)) {
+        return;
+      }
       if (segmentCount == 0 || segmentBytes + memoryBytes > maxSegmentBytes) {
         segmentCount++;
         segmentBytes = 0;
       }
       segmentBytes += memoryBytes;
-      rowCount += page.getRowCount();
-      sourceCount += pageSourceCount;
-      pageTextBytes += page.getTextBytes();
-      sampler.samplePage(page, memoryBytes);
       if (kind == SplitKind.ORDER_HINTS) {
         page.writePage(writer).flushPiece(context, HINT_PAGES, segmentCount - 1);
       } else {

@@ -13,6 +13,9 @@ import java.util.stream.IntStream;
  *
  * @param rowCounts the {@link SplitSummary#rowCount} of each split
  * @param segmentCounts the {@link SplitSummary#segmentCount} of each split
+ * @param uniformSegmentCounts the {@link SplitSummary#uniformSegmentCount} of each split
+ * @param uniformRangeCount the number of ranges of {@link UniformRouter}
+ * @param hasUniformRanges whether those are the ranges of this plan
  * @param isUnsigned whether an integer id is 2^63 or more
  * @param reordersVertices whether to look for a better order than that of the ids
  * @param splitters the first id of each range but the first, as an id array
@@ -21,6 +24,9 @@ record RangePlan(
     PipelineOptions options,
     long[] rowCounts,
     int[] segmentCounts,
+    int[] uniformSegmentCounts,
+    int uniformRangeCount,
+    boolean hasUniformRanges,
     long edgeCount,
     boolean isUnsigned,
     boolean reordersVertices,
@@ -33,6 +39,9 @@ record RangePlan(
         options,
         reader.readLongArray(),
         reader.readIntArray(),
+        reader.readIntArray(),
+        reader.readInt(),
+        reader.readInt() == 1,
         reader.readNumber(),
         reader.readInt() == 1,
         reader.readInt() == 1,
@@ -44,6 +53,9 @@ record RangePlan(
     return new PieceWriter()
         .writeLongArray(rowCounts)
         .writeIntArray(segmentCounts)
+        .writeIntArray(uniformSegmentCounts)
+        .writeNumber(uniformRangeCount)
+        .writeNumber(hasUniformRanges ? 1 : 0)
         .writeNumber(edgeCount)
         .writeNumber(isUnsigned ? 1 : 0)
         .writeNumber(reordersVertices ? 1 : 0)

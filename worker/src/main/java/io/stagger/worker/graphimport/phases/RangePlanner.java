@@ -10,6 +10,7 @@ import io.stagger.worker.graphimport.pieces.Permutations;
 import io.stagger.worker.graphimport.pieces.PieceWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Chooses the id ranges from the samples of all splits, so that each needs about the same memory.
@@ -38,10 +39,14 @@ final class RangePlanner {
 
   private static final long PAIR_BYTES = 64 << 10;
 
-  /** A guess for the size of the sample. The true value is from 1 for URLs to 13 for zstd. */
+  /** A guess for use before parsing. The true value is from 1 for URLs to 13 for zstd. */
   private static final int MEMORY_PER_INPUT_BYTE = 4;
 
   private static final int SAMPLES_PER_RANGE = 32;
+
+  /** Above the sampling error of the largest among thousands of equal ranges. */
+  private static final double MAX_UNIFORM_IMBALANCE = 2.5;
+
   private static final int MIN_SAMPLE_COUNT = 2048;
 
   /** A short edge spans at most this share of the sampled ids, and about half a range. */
@@ -109,7 +114,17 @@ final class RangePlanner {
         split);
   }
 
-  RangePlan planRanges() {
+  /** Returns a range count from the size of the files, for {@link UniformRouter}. */
+  static int guessRangeCount(PipelineOptions options, long inputBytes) {
+    long totalBytes =
+        MEMORY_PER_INPUT_BYTE * inputBytes * (options.settings().undirected() ? 2 : 1);
+    // Ranges that turn out to exceed a task's memory are routed again, so leave a margin.
+    return options.roundTaskCount(
+        chooseRangeCount(options, totalBytes),
+        Math.ceilDiv(2 * totalBytes, options.settings().taskMemoryBytes()));
+  }
+
+  RangePlan planRanges(int uniformRangeCount) {
     long edgeCount = 0;
     IdSigns signs = IdSigns.NONE;
     for (int split = 0; split < splits.size(); split++) {
@@ -127,22 +142,53 @@ final class RangePlanner {
           case CLUSTER -> true;
         };
     double[] memoryByRank = estimateMemoryByRank(shortFraction, reordersVertices);
-    int rangeCount = chooseRangeCount((long) Arrays.stream(memoryByRank).sum());
-    long[] splitters = IdRanges.selectSplitters(sortedIds, memoryByRank, rangeCount);
+    Optional<long[]> uniformSplitters = confirmUniformRanges(uniformRangeCount, memoryByRank);
+    long totalBytes = (long) Arrays.stream(memoryByRank).sum();
+    long[] splitters =
+        uniformSplitters.orElseGet(() ->
+            IdRanges.selectSplitters(
+                sortedIds, memoryByRank, chooseRangeCount(options, totalBytes)));
     PieceWriter writer = new PieceWriter();
     pool.writeIdArray(splitters, writer);
     return new RangePlan(
         options,
         splits.stream().mapToLong(SplitSummary::rowCount).toArray(),
         splits.stream().mapToInt(SplitSummary::segmentCount).toArray(),
+        splits.stream().mapToInt(SplitSummary::uniformSegmentCount).toArray(),
+        uniformRangeCount,
+        uniformSplitters.isPresent(),
         edgeCount,
         signs == IdSigns.UNSIGNED,
         reordersVertices,
-        rangeCount,
+        splitters.length + 1,
         writer.toByteArray());
   }
 
-  private int chooseRangeCount(long totalBytes) {
+  /** Returns the splitters of {@link UniformRouter}, if all splits agree and they are balanced. */
+  private Optional<long[]> confirmUniformRanges(int rangeCount, double[] memoryByRank) {
+    int[] bitCounts =
+        splits.stream()
+            .mapToInt(SplitSummary::uniformBitCount)
+            .filter(count -> count > 0)
+            .distinct()
+            .toArray();
+    double meanBytes = Arrays.stream(memoryByRank).sum() / rangeCount;
+    if (bitCounts.length != 1 || meanBytes > settings.taskMemoryBytes()) {
+      return Optional.empty();
+    }
+    long[] splitters = UniformRouter.computeSplitters(bitCounts[0], rangeCount);
+    int[] offsets = new IdRanges(pool, splitters).findOffsets(sortedIds);
+    for (int range = 0; range < rangeCount; range++) {
+      double rangeBytes = Arrays.stream(memoryByRank, offsets[range], offsets[range + 1]).sum();
+      if (rangeBytes > MAX_UNIFORM_IMBALANCE * meanBytes) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(splitters);
+  }
+
+  private static int chooseRangeCount(PipelineOptions options, long totalBytes) {
+    ImportSettings settings = options.settings();
     long parallelCount =
         Math.min((long) RANGES_PER_THREAD * settings.threadCount(), totalBytes / MIN_RANGE_BYTES);
     return options.roundTaskCount(

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Writes the rows of one segment to the partitions of their sources' ranges, on the worker that
@@ -37,6 +38,8 @@ final class RoutePhase implements Phase {
 
   private final RangePlan plan;
   private final IntArrayList splitByTask = new IntArrayList();
+
+  /** A task's segment. Those of {@link UniformRouter} follow a split's other segments. */
   private final IntArrayList segmentByTask = new IntArrayList();
 
   /** The number of hint rows before the split of each task. */
@@ -48,6 +51,7 @@ final class RoutePhase implements Phase {
     for (int split = 0; split < plan.segmentCounts().length; split++) {
       boolean isHint = hasHints(split);
       int segmentCount = isHint && !plan.reordersVertices() ? 0 : plan.segmentCounts()[split];
+      segmentCount += plan.hasUniformRanges() ? 0 : plan.uniformSegmentCounts()[split];
       for (int segment = 0; segment < segmentCount; segment++) {
         splitByTask.add(split);
         segmentByTask.add(segment);
@@ -71,6 +75,15 @@ final class RoutePhase implements Phase {
   public List<InputRange> listInputs(int task) {
     int split = splitByTask.getInt(task);
     int segment = segmentByTask.getInt(task);
+    if (readsUniformPages(task)) {
+      // Those segments share their partitions, so each task takes an equal part of the partitions.
+      long part = (long) segment - plan.segmentCounts()[split];
+      int partCount = plan.uniformSegmentCounts()[split];
+      int first = (int) (part * plan.uniformRangeCount() / partCount);
+      int end = (int) ((part + 1) * plan.uniformRangeCount() / partCount);
+      return List.of(
+          new InputRange(ParsePhase.NAME, ParsePhase.UNIFORM_PAGES, split, split + 1, first, end));
+    }
     IntFunction<InputRange> selectOutput =
         output -> new InputRange(ParsePhase.NAME, output, split, split + 1, segment, segment + 1);
     return hasHints(split)
@@ -82,6 +95,9 @@ final class RoutePhase implements Phase {
   public byte[] runTask(int task, TaskContext context) {
     if (hasHints(splitByTask.getInt(task))) {
       routeHints(task, context);
+    } else if (readsUniformPages(task)) {
+      IdPool pool = plan.createPool();
+      partitionPages(context.getPieces(0), pool, plan.readRanges(pool), context);
     } else {
       routeEdges(context);
     }
@@ -95,7 +111,7 @@ final class RoutePhase implements Phase {
 
   @Override
   public Step planNextStep(byte[] result) {
-    IntFunction<InputRange> pages = range -> InputRange.ofPartition(NAME, PAGES, range);
+    IntFunction<List<InputRange>> pages = this::listPages;
     if (!plan.reordersVertices()) {
       return CollectPhase.createInIdOrder(plan, pages);
     }
@@ -108,7 +124,8 @@ final class RoutePhase implements Phase {
             pages,
             plan.countRows(SplitKind.ORDER_HINTS),
             range -> InputRange.ofPartition(NAME, HINT_PAGES, range),
-            keyedPages -> CollectPhase.createInKeyOrder(plan, keyedPages),
+            keyedPages ->
+                CollectPhase.createInKeyOrder(plan, range -> List.of(keyedPages.apply(range))),
             plan.options().partitioner() == Partitioner.AUTO
                 ? Optional.of(CollectPhase.createInIdOrder(plan, pages))
                 : Optional.empty())
@@ -117,14 +134,31 @@ final class RoutePhase implements Phase {
 
   @Override
   public List<OutputId> listReleasedOutputs() {
-    return List.of(
-        new OutputId(ParsePhase.NAME, ParsePhase.PAGES),
-        new OutputId(ParsePhase.NAME, ParsePhase.HINT_PAGES));
+    return IntStream.of(ParsePhase.PAGES, ParsePhase.HINT_PAGES, ParsePhase.UNIFORM_PAGES)
+        .filter(output -> output != ParsePhase.UNIFORM_PAGES || !plan.hasUniformRanges())
+        .mapToObj(output -> new OutputId(ParsePhase.NAME, output))
+        .toList();
   }
 
   @Override
   public Map<String, Double> getMetrics() {
     return Map.of("edgeCount", (double) plan.edgeCount());
+  }
+
+  /** Returns the same number of inputs for every range. This phase is skipped if it has no task. */
+  private List<InputRange> listPages(int range) {
+    List<InputRange> inputs = new ArrayList<>();
+    if (plan.hasUniformRanges()) {
+      inputs.add(InputRange.ofPartition(ParsePhase.NAME, ParsePhase.UNIFORM_PAGES, range));
+    }
+    if (getTaskCount() > 0) {
+      inputs.add(InputRange.ofPartition(NAME, PAGES, range));
+    }
+    return inputs;
+  }
+
+  private boolean readsUniformPages(int task) {
+    return segmentByTask.getInt(task) >= plan.segmentCounts()[splitByTask.getInt(task)];
   }
 
   private boolean hasHints(int split) {

@@ -11,6 +11,8 @@ import java.util.List;
  *
  * @param rowCount the stored edges, or the rows of a split without edges
  * @param segmentCount the number of partitions that it wrote, each of which is one route task
+ * @param uniformSegmentCount the further segments that its {@link UniformRouter} wrote
+ * @param uniformBitCount the width of their sources, or 0
  * @param sourceCount the sources of its sorted pages
  * @param pageTextBytes the length of the string ids, each counted once a page
  * @param rowTextBytes the length of the string ids, each counted in every row
@@ -19,6 +21,8 @@ import java.util.List;
 record SplitSummary(
     long rowCount,
     int segmentCount,
+    int uniformSegmentCount,
+    int uniformBitCount,
     long sourceCount,
     long pageTextBytes,
     long rowTextBytes,
@@ -30,6 +34,8 @@ record SplitSummary(
     PieceReader reader = new PieceReader(bytes);
     return new SplitSummary(
         reader.readNumber(),
+        reader.readInt(),
+        reader.readInt(),
         reader.readInt(),
         reader.readNumber(),
         reader.readNumber(),
@@ -43,6 +49,8 @@ record SplitSummary(
         new PieceWriter()
             .writeNumber(rowCount)
             .writeNumber(segmentCount)
+            .writeNumber(uniformSegmentCount)
+            .writeNumber(uniformBitCount)
             .writeNumber(sourceCount)
             .writeNumber(pageTextBytes)
             .writeNumber(rowTextBytes)

@@ -4,6 +4,7 @@ import static io.stagger.worker.graphimport.phases.CollectPhase.CHUNK_EDGE_COUNT
 
 import io.stagger.worker.dataset.UnitEdges;
 import io.stagger.worker.graphimport.pieces.IdPool;
+import io.stagger.worker.graphimport.pieces.PageCodec;
 import io.stagger.worker.graphimport.pieces.PieceReader;
 import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Piece;
@@ -11,7 +12,6 @@ import io.stagger.worker.pipeline.TaskContext;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +64,7 @@ record UnitReader(RangePlan plan, UnitCut cut, int unit) {
 
   private List<Piece> listPieces(TaskContext context, int column) {
     int inputCount = listInputs().size() / COLUMN_COUNT;
-    return IntStream.range(column * inputCount, (column + 1) * inputCount)
-        .mapToObj(context::getPieces)
-        .flatMap(List::stream)
-        .toList();
+    return PageCodec.listPieces(context, column * inputCount, (column + 1) * inputCount);
   }
 
   private static int[] expandSources(int[] degrees) {

@@ -6,7 +6,8 @@
  *
  * <ol>
  *   <li>{@code parse}: encodes each split as pages. Its sample determines the ranges.
- *   <li>{@code route}: assigns the pages to the ranges of their sources.
+ *   <li>{@code route}: assigns the pages to the ranges of their sources, unless they are uniform
+ *       hashes, for which {@code parse} has done so.
  *   <li>Only without locality in the id order: the phases of {@link
  *       io.stagger.worker.graphimport.ordering}, which move each source to another range.
  *   <li>{@code collect}: groups a range's edges, and requests each distinct id from its range.

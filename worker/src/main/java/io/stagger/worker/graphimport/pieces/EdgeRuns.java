@@ -180,6 +180,22 @@ public final class EdgeRuns {
     Permutations.scatterLongs(targets, groups, cursors, output.targets);
   }
 
+  /** Appends the runs of {@code other}. Each run of both must have one edge, and no key. */
+  public void appendSingleEdges(EdgeRuns other) {
+    int count = runCount + other.runCount;
+    sources = LongArrays.grow(sources, count);
+    targets = LongArrays.grow(targets, count);
+    weights = DoubleArrays.grow(weights, weighted ? count : 0);
+    offsets = IntArrays.grow(offsets, count + 1);
+    System.arraycopy(other.sources, 0, sources, runCount, other.runCount);
+    other.copyEdges(0, this, runCount, other.runCount);
+    for (int run = runCount + 1; run <= count; run++) {
+      offsets[run] = run;
+    }
+    runCount = count;
+    hasSingleEdges = true;
+  }
+
   /** Gives each edge a run of its own. No run may be empty, and the arrays must have room. */
   public void splitRuns() {
     int edgeCount = getEdgeCount();

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Encodes a range of {@link EdgeRuns} as a <em>page</em>. A target is stored as its difference to
@@ -38,6 +39,14 @@ public final class PageCodec {
 
   public PageCodec(IdPool pool) {
     this.pool = pool;
+  }
+
+  /** Returns the pieces of the inputs from {@code firstInput} to {@code endInput} exclusive. */
+  public static List<Piece> listPieces(TaskContext context, int firstInput, int endInput) {
+    return IntStream.range(firstInput, endInput)
+        .mapToObj(context::getPieces)
+        .flatMap(List::stream)
+        .toList();
   }
 
   public PieceWriter writePage(EdgeRuns runs, int fromRun, int toRun, PieceWriter writer) {

@@ -99,7 +99,7 @@ final class PipelineFixture {
     for (int split = 0; split < splitCount; split++) {
       List<Row> part =
           rows.subList(rows.size() * split / splitCount, rows.size() * (split + 1) / splitCount);
-      splits.add(new Split(kind, 16L * part.size()));
+      splits.add(new Split(kind, (weighted ? 40L : 24L) * part.size()));
       rowsBySplit.add(part);
     }
     return this;

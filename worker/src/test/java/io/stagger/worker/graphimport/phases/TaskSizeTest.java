@@ -3,6 +3,10 @@ package io.stagger.worker.graphimport.phases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.api.graph.VertexIds;
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart;
+import io.stagger.api.result.ResultValues;
 import io.stagger.worker.dataset.GraphBlock;
 import io.stagger.worker.graphimport.ImportSettings.SplitKind;
 import io.stagger.worker.graphimport.phases.PipelineFixture.Result;
@@ -13,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,6 +118,20 @@ class TaskSizeTest {
 
     assertThatThrownBy(fixture::importGraph)
         .hasMessageContainingAll("ends at vertex 7", "1 vertices and 1000 edges", "limit is 8000");
+  }
+
+  @Test
+  void refusesAUnitWhoseResultExceedsABlock() {
+    VertexIds ids = new VertexIds.Numeric(LongStream.range(0, 10_000).toArray());
+    long resultBytes =
+        ResultCodec.encode(
+                List.of(new ResultPart.Table("ranks", ids, ResultValues.of(new double[10_000]))))
+            .byteSize();
+
+    new SizeLimits(6400, resultBytes + 1000).checkBlockBytes(resultBytes / 2, ids, 0);
+    assertThatThrownBy(
+            () -> new SizeLimits(6400, resultBytes - 1).checkBlockBytes(resultBytes / 2, ids, 0))
+        .hasMessageContainingAll("10000 vertices", "partitions-per-worker");
   }
 
   @Test
