@@ -1,5 +1,6 @@
 """stagger.pagerank and stagger.kmeans, against plain references."""
 
+import subprocess
 import uuid
 
 import numpy as np
@@ -129,6 +130,15 @@ def test_kmeans_returns_the_ids_of_a_file(tmp_path):
     result = stagger.kmeans(tmp_path / "pages.parquet", 2, id_column="url", init=[[0, 1], [9, 1]])
 
     assert dict(zip(result.ids, result.labels, strict=True)) == {"a": 0, "b": 1, "c": 0}
+
+
+def test_top_is_refused_for_a_job_without_ranks(cluster, tmp_path):
+    job_id = stagger.kmeans(POINTS, 2).job.id
+
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        cluster.run_command("job", "result", job_id, "--top=3", f"--output={tmp_path}/out")
+
+    assert b"is no pagerank job" in failure.value.stdout
 
 
 def test_launch_failure_has_the_log_as_its_message(tmp_path, monkeypatch):

@@ -1,5 +1,6 @@
 package io.stagger.cli.job;
 
+import io.stagger.api.StaggerException;
 import io.stagger.cli.console.ClusterCommand;
 import io.stagger.cli.console.ExitCodes;
 import io.stagger.cli.console.TextFormat;
@@ -143,6 +144,10 @@ public final class JobCommands {
     public Integer call() {
       JobOutput output = outputOptions.getOutput();
       StaggerClient client = createClient();
+      if (outputOptions.topCount != null && !"pagerank".equals(client.getJob(jobId).algorithm())) {
+        throw StaggerException.invalidInput(
+            "--top selects ranks, but job %s is no pagerank job".formatted(jobId));
+      }
       return printJob(
           JobRunner.runUntilSignal(
               () ->
