@@ -37,7 +37,7 @@ and the unfinished exports, and marks every worker down and unreported. A worker
 
 **An undeclared restore that no running node has witnessed has no fix.** Take two runs. In one, the cluster stops at the backup. In the other it continues on other workers, stops, and gets the backup's disks.
 In both, those other workers stay down. Each running node has the same disk and receives the same messages, so it acts alike, and the first run must succeed.
-The reserved generations of [restored-export-generation](restored-export-generation.md) stay, since they limit the damage in that case.
+The reserved generations of [restored-export-generation](bugs/restored-export-generation.md) stay, since they limit the damage in that case.
 
 **A deletion that no surviving disk has seen has no fix either.** If every worker that applied it has lost its data directory, all remaining disks equal those of a run without the command, in which the record must stay.
 

@@ -48,7 +48,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A custom job whose intermediate models have no result parts gives a `--round latest` output with only `job.json` | Fixed: [catalog-readers](catalog-readers.md) |
 | A repeated `run_job` raises `CONFLICT` while its job is still queued, if a file landed after the submission; a later repeat succeeds. | Fixed: [python-repeat-conflicts-while-queued](bugs/python-repeat-conflicts-while-queued.md) |
 | If the submission's listing failed with `INVALID_INPUT` or `DATA_LOST` but the job succeeded, a repeated `run_job` with a shard holder down raises a false `CONFLICT` | Fixed by reading, if each other host has a shard of its own: [python-late-input-misses-deleted-shard](bugs/python-late-input-misses-deleted-shard.md) |
-| After an election with most of its hosts down and two failure domains up, an overdue job can end `COMPLETE`. Elections less than 2 minutes apart each restart its age. | Untried: [clock-step-expires-deadline](clock-step-expires-deadline.md) |
+| After an election with most of its hosts down and two failure domains up, an overdue job can end `COMPLETE`. Elections less than 2 minutes apart each restart its age. | Untried: [clock-step-expires-deadline](bugs/clock-step-expires-deadline.md) |
 | A repeated `run` with an unfinished job nests `retryLookupRequest` in `retryThroughRefusal`, so an outage during its listing is retried for 10 minutes instead of 5 | Untried |
 | A metadata restore to a backup from during an uploaded job's import finds the uploads deleted once that import has committed (4a49ee9a) | Untried |
 | The tester of the client fixes only read d3ab077e, e0f4493d and ceac0297, and ran nothing with skewed clocks or a table with quoted ids | Untried |

@@ -39,7 +39,7 @@ The table has the real leader on a simulated clock, with 250 modelled workers in
 
 On real processes, six workers on four shared cores, two workers with 97, 146 and 240 MiB each exited 1.4, 1.9 and 2.1 s after the signal. No run has had 5 GB on a worker.
 
-The faster repair also changed which blocks a full disk moved, and so exposed [a wrong choice of source](moves-fill-last-free-disk.md).
+The faster repair also changed which blocks a full disk moved, and so exposed [a wrong choice of source](bugs/moves-fill-last-free-disk.md).
 
 ## Expiry
 

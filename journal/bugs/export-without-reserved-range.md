@@ -1,6 +1,6 @@
 # An export without reserved generations outranked a later output
 
-- **Found by:** a developer (model), as a limit of [reserved generations](../restored-export-generation.md).
+- **Found by:** a developer (model), as a limit of [reserved generations](restored-export-generation.md).
 - **Symptom:** an export resumed from a backup while every machine with a later output was down, and published the highest `_GENERATION`. An earlier release had accepted it, or it had made about 20 attempts or more.
 - **Cause:** it had no range, or had exhausted it, and so used attempt ids. Every attempt after an election took an arbitrary step of up to 5,000 in a range of 100,000.
 - **Fix:** an export of an earlier release gets the ids directly after the last one of that release. This release never allocates them, since its terms start from the clock in microseconds.

@@ -1,6 +1,6 @@
 # A publication that a lost history had interrupted stayed incomplete
 
-- **Found by:** a developer (model), as a limit of [reserved generations](../restored-export-generation.md).
+- **Found by:** a developer (model), as a limit of [reserved generations](restored-export-generation.md).
 - **Symptom:** the cluster stopped after some machines had published an export, and was restored from a backup without that export. The highest `_GENERATION` lacked parts until the next export.
 - **Cause:** workers revert only the attempts that the leader lists. A machine that has published cannot decide alone: its disk is the same if the attempt was confirmed, and others have deleted their earlier output.
 - **Fix:** a worker writes `blocks/unpublished-*` before it reports its parts, and deletes it after it has published, before it reports that. The confirmation needs all of these reports, so one such file proves that no history has confirmed the attempt, and that no machine has deleted its earlier output.

@@ -1,6 +1,6 @@
 # An overtaken export published a higher generation than a later output
 
-- **Found by:** a developer (model), as a limit of [reserved generations](../restored-export-generation.md).
+- **Found by:** a developer (model), as a limit of [reserved generations](restored-export-generation.md).
 - **Symptom:** an export resumed from a backup and met a generation above its range, from an export through a link or a repeat in the lost history. It then published a higher `_GENERATION` than a later output whose machines were down.
 - **Cause:** it went on with attempt ids, which exceed every id of the lost history.
 - **Fix:** it continues directly above the conflicting generation. That is in the range of the export that it replaces, and so below every later submission.

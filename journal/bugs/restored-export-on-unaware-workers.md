@@ -10,5 +10,5 @@
   - The modification time of `job.json`: the predecessor in a queue publishes after its successor's submission.
   - A separate file: on S3 it is not read atomically with `job.json`, and an earlier client's retry takes it for a user's file.
 - **Cost:** one field in `job.json`, which the clients drop when they parse a status, and two in an assignment. After a plain election, an overwrite also fails if a later export has overtaken it, which a client's export or another name of the path can. The later output stays. A clock that is wrong by more than the interval between two exports can hide their order, or fail an overwrite that spans an election. The first fix needs no clock, and stays.
-- **What remained:** with `on-workers`, the later output can be entirely on machines that are still down. Its files stay, but the restored export published a higher `_GENERATION` on the others, until a [later fix](../restored-export-generation.md).
+- **What remained:** with `on-workers`, the later output can be entirely on machines that are still down. Its files stay, but the restored export published a higher `_GENERATION` on the others, until a [later fix](restored-export-generation.md).
 - **Tests:** `RestoredExportScenarioTest.aLaterOutputStaysIfWorkersThatMissedTheLostHistoryStartFirst`, `ExportTimesTest` and `StaggerClientTest.jobFileHasTheExportTimeBesideTheStatus`, with the control `OverlappingExportScenarioTest.queuedOverwritesCompleteAfterARestart`.

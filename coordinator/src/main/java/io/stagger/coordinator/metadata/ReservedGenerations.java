@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 /**
  * Gives the attempts of an export on the workers generations from a range that its submission has
  * reserved. An export that resumes from a backup then stays below those of the lost history. See
- * journal/restored-export-generation.md.
+ * journal/bugs/restored-export-generation.md.
  */
 final class ReservedGenerations {
   /** In microseconds of the id counter, which must not outrun the wall clock. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the batches of a column chunk, and retains at most {@code maxRetainedBytes} and one batch
  * between calls. If the page and the dictionary need more, it decodes the batches that fit, drops
- * the decoder, and later reads those pages again. See journal/wide-parquet-exhausts-heap.md.
+ * the decoder, and later reads those pages again. See journal/bugs/wide-parquet-exhausts-heap.md.
  */
 final class BoundedChunkReader {
   private final OpenSplit file;

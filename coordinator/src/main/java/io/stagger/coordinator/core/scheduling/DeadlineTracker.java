@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 
 /**
  * Measures the ages of jobs on the leader's monotonic clock. The time before this term is the
- * median over several wall clocks. See journal/clock-step-expires-deadline.md.
+ * median over several wall clocks. See journal/bugs/clock-step-expires-deadline.md.
  */
 public final class DeadlineTracker {
   private static final int MAX_HOST_CLOCKS = 8;
