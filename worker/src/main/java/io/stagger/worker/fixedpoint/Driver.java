@@ -1,6 +1,7 @@
 package io.stagger.worker.fixedpoint;
 
 import io.stagger.api.JobParameters;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.fixedpoint.proto.Directive;
@@ -118,6 +119,7 @@ final class Driver
         new Scheduler(
             loop,
             switches,
+            computeBlockBytesPerLink(assignment.getSource()),
             executor,
             links,
             table,
@@ -129,6 +131,12 @@ final class Driver
             balancer,
             () -> runAndSchedule(() -> {}));
     board.setStatusSource(this::createStatus);
+  }
+
+  private long computeBlockBytesPerLink(Manifest dataset) {
+    long blockBytes =
+        dataset.getEntriesList().stream().mapToLong(entry -> entry.getBlock().getLength()).sum();
+    return blockBytes / grid.getSlotCount() / board.getRoutes().listNeighbors().length;
   }
 
   private boolean hasFixedRoundCount() {
@@ -273,8 +281,8 @@ final class Driver
   }
 
   @Override
-  public void onSparseTask() {
-    scheduler.recordSparseTask();
+  public void onSparseTask(long nanos) {
+    scheduler.recordSparseTask(nanos);
   }
 
   @Override

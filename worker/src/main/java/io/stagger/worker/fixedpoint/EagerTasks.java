@@ -27,7 +27,7 @@ final class EagerTasks {
 
     void onDenseTask();
 
-    void onSparseTask();
+    void onSparseTask(long nanos);
 
     StatusBoard.Snapshot takeSnapshot();
 
@@ -173,11 +173,11 @@ final class EagerTasks {
     long epochId = links.getEpoch().getId();
     double residual = board.getResidual();
     sparseTaskCount++;
-    executor.submitTask(
+    executor.submitTimedTask(
         TaskExecutor.Priority.NORMAL,
         "push",
         () -> pushResiduals(inputs, residual, outboxes),
-        _ -> {
+        (_, nanos) -> {
           sparseTaskCount--;
           for (HeldUnit unit : units) {
             unit.isBusy = false;
@@ -186,7 +186,7 @@ final class EagerTasks {
             }
           }
           board.markChanged();
-          listener.onSparseTask();
+          listener.onSparseTask(nanos);
           listener.onEvent();
         });
     return true;

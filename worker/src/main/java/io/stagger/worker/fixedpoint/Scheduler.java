@@ -20,6 +20,14 @@ final class Scheduler {
   /** How often urgent changes are pushed and sent in that time. More often only costs frames. */
   private static final int DEFAULT_HOPS_PER_STEP = 8;
 
+  /** With less work for each link, frames are mostly fixed cost, and both rates are halved. */
+  private static final long MIN_BLOCK_BYTES_PER_LINK = 1 << 20;
+
+  /** A worker whose sparse tasks fall behind slows its hops, and with them its senders. */
+  private static final double MAX_SPARSE_TIME_SHARE = 0.25;
+
+  private static final double SPARSE_TIME_DECAY = 0.8;
+
   /** A thread without a dense task has time for this many times as many hops. */
   private static final int IDLE_HOP_FACTOR = 2;
 
@@ -59,7 +67,7 @@ final class Scheduler {
   private final Runnable onTimer;
   private final int flushesPerStep;
   private final int hopsPerStep;
-  private final int idleHopFactor;
+
   private final Throttle sparseTasks;
   private final Throttle urgentFlushes;
   private final Throttle idleFlushes;
@@ -68,6 +76,7 @@ final class Scheduler {
   /** The number of lanes for which this worker's dense tasks have earned a flush. */
   private double flushCredit;
 
+  private double sparseNanos;
   private long eventCount;
 
   /** Whether no unit needed a dense task when a thread was last free. */
@@ -79,6 +88,7 @@ final class Scheduler {
   Scheduler(
       EventLoop loop,
       JobParameters switches,
+      long blockBytesPerLink,
       TaskExecutor executor,
       Links links,
       UnitTable table,
@@ -100,11 +110,14 @@ final class Scheduler {
     this.tasks = tasks;
     this.balancer = balancer;
     this.onTimer = onTimer;
+    int divisor = blockBytesPerLink < MIN_BLOCK_BYTES_PER_LINK ? 2 : 1;
     flushesPerStep =
-        TuningSwitches.parseCount(switches, "flushes-per-step", DEFAULT_FLUSHES_PER_STEP, 1, 64);
+        TuningSwitches.parseCount(
+            switches, "flushes-per-step", DEFAULT_FLUSHES_PER_STEP / divisor, 1, 64);
     hopsPerStep =
-        TuningSwitches.parseCount(switches, "hops-per-step", DEFAULT_HOPS_PER_STEP, 1, 64);
-    idleHopFactor = TuningSwitches.parseCount(switches, "idle-hop-factor", IDLE_HOP_FACTOR, 1, 64);
+        TuningSwitches.parseCount(
+            switches, "hops-per-step", DEFAULT_HOPS_PER_STEP / divisor, 1, 64);
+
     sparseTasks = new Throttle();
     urgentFlushes = new Throttle();
     idleFlushes = new Throttle();
@@ -121,15 +134,17 @@ final class Scheduler {
     flushCredit =
         Math.min(
             laneCount,
-            flushCredit + laneCount * flushesPerStep / Math.max(1, table.countOwnedUnits()));
+            flushCredit
+                + laneCount * flushesPerStep / meter.countStepTasks(table.countOwnedUnits()));
   }
 
   /** The results of a sparse task are sent without delay. */
-  void recordSparseTask() {
+  void recordSparseTask(long nanos) {
+    sparseNanos += (1 - SPARSE_TIME_DECAY) * ((double) nanos - sparseNanos);
     hasNewUrgentChanges = true;
   }
 
-  /** Returns the time in which this worker would now run a dense task on each of its units. */
+  /** Returns the time in which this worker would now run the dense tasks of a step. */
   long estimateStepNanos() {
     return meter.estimateStepNanos(table.countOwnedUnits());
   }
@@ -140,7 +155,14 @@ final class Scheduler {
 
   /** Returns the time between two hops of this worker. */
   long getHopNanos() {
-    return computeInterval(isIdle ? hopsPerStep * idleHopFactor : hopsPerStep);
+    return computeHopNanos(isIdle ? IDLE_HOP_FACTOR : 1);
+  }
+
+  private long computeHopNanos(int rateFactor) {
+    long minNanos = (long) (sparseNanos / MAX_SPARSE_TIME_SHARE) / executor.getThreadCount();
+    return Math.max(
+        computeInterval(hopsPerStep * rateFactor),
+        Math.min(minNanos / rateFactor, estimateStepNanos()));
   }
 
   void startTasks() {
@@ -176,7 +198,7 @@ final class Scheduler {
         || !table.hasReached(HeldUnit.Phase.PUBLISHED)) {
       return false;
     }
-    if (startHop(computeInterval(hopsPerStep))) {
+    if (startHop(computeHopNanos(1))) {
       return true;
     }
     long flushNanos = computeInterval(flushesPerStep);

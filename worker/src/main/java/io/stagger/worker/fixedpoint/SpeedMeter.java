@@ -144,9 +144,16 @@ final class SpeedMeter {
     return isSlow;
   }
 
-  /** Returns the time in which this worker would now run each of {@code unitCount} units once. */
+  /**
+   * Returns how many tasks make a step of this worker, which has {@code unitCount} units. Giving
+   * units away does not make its steps shorter than those of its peers.
+   */
+  double countStepTasks(int unitCount) {
+    return Math.max(Math.max(1, unitCount), (double) homeUnitCount / Math.max(1, slowdown));
+  }
+
   long estimateStepNanos(int unitCount) {
-    return (long) (taskNanos * Math.max(1, (double) unitCount / threadCount));
+    return (long) (taskNanos * Math.max(1, countStepTasks(unitCount) / threadCount));
   }
 
   void addRates(WorkerStatus.Builder status) {

@@ -16,7 +16,6 @@ public final class TuningSwitches {
           "group-rounds",
           "group-size",
           "hops-per-step",
-          "idle-hop-factor",
           "min-slice-rows",
           "partitioner",
           "partitions-per-worker",

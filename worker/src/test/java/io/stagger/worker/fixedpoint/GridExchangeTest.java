@@ -93,6 +93,8 @@ class GridExchangeTest {
     FixedPointFixture fixture = new FixedPointFixture(1, 9);
     fixture.spec.putParameters("tolerance", "1e-10");
     fixture.nanosPerWork = 10_000;
+    // The rates of a large graph give enough frames to count.
+    fixture.spec.putTuning("flushes-per-step", "2").putTuning("hops-per-step", "8");
     fixture.setSlowdown(1, 3);
     fixture.startAttempt();
     fixture.harness.runUntil(() -> fixture.slowWorkers.contains(1));

@@ -186,7 +186,8 @@ class MembershipTest {
             harness.runUntil(() ->
                 IntStream.range(0, WORKER_COUNT)
                     .noneMatch(worker -> harness.getProcess(worker).isPaused()));
-            harness.getSimulator().runFor(Duration.ofMillis(100));
+            // A copy from a paused worker is retried after 500 ms.
+            harness.getSimulator().runFor(Duration.ofMillis(700));
           }
           replaceWorker(harness, random, slot);
           hasJoiner = true;
