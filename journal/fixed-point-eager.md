@@ -21,7 +21,15 @@ partial mode was 1.0 to 1.1 times as fast as a barrier. The parent of commit 365
 
 ## Each mechanism's gain
 
-MEASUREMENTS
+Iterate seconds for 100 million `web` edges on four warm one-core workers, median and range of three alternating runs. The machine had a load of 55 to 75 on 32 cores,
+so only figures of one series compare. With one worker of four 3x slow, perfect balance would take 1.2 times as long.
+
+| Series | No straggler | One 3x slow |
+|---|--:|--:|
+| Eager tasks without moves (`reassignment=false`) | 2.68 (2.46-2.96) | 7.87 (7.77-9.07) |
+| With moves after any 50 ms of slowness | 3.01 (2.55-3.87) | 3.73 (3.61-4.62) |
+
+So moves give a factor of 2.1, and eager tasks alone give nothing: they ran 22 rounds and not 12. Without a straggler, 22 to 64 needless moves cost 12%, which led to the present rule.
 
 ## Separate machines
 
@@ -34,7 +42,21 @@ The simulator and loopback had hidden both causes.
 | Tasks that share a core with the network look slow | 4,139 moves of 800 units without a straggler, and half of all bytes. `reassignment=false` took 9.5 s. | A worker must lose half a step, and twice as much after each brief episode. |
 | A barrier's step had claims, statuses and a second reduction | 125 messages a step, and 0.27 s | Steps keep their owners and carry the aggregates: one frame a link. |
 
-RERUN
+After the first two changes, single runs on those machines gave:
+
+| Run | Iterate s | Messages a worker | Moves |
+|---|--:|--:|--:|
+| 8 hops and 2 flushes a step | 7.0, 7.8 | 4,600 | 1,100 |
+| The same under rotating stragglers; the release took 6.9 | 6.2 | | |
+| The same with `reassignment=false` | 6.5 | 4,000 | 0 |
+| 4 hops | 7.2 | | |
+| **4 hops and 1 flush**, now the default for such shares | 4.9 | 3,200 | 1,398 |
+| 2 hops, 16 when idle, and 1 flush | 5.3 | | |
+| 8 hops and 2 flushes in groups of 10 | 5.6 | | |
+| The same rates in groups of 25, with hashed ids under rotating stragglers; the release took 5.3 | 13.7 | 8,600 | 1,470 |
+
+In the last trace, workers with few units had short steps and so sent often, and a few receivers did nothing but hops while the others waited. Steps now have one length for all workers,
+and a receiver slows its hops when they take a quarter of its time. Those two changes were not measured on separate machines, and neither was the barrier's.
 
 ## Wrong guesses and defects
 
@@ -49,5 +71,6 @@ RERUN
 
 - The first and the last counted exchange are a fifth of a job on four workers, and more on separate machines. A unit could start on the totals that it has.
 - A second paused worker in a group shares units with the first, so the job waits. A third holder, or standbys within subgroups, would lift that.
-- Hops are paced by steps, and not by the measured cost of a message.
+- A constant of 1 MiB for each link chooses the message rates. The cost of a message is outside the process, and was not measured at run time.
+- Units still move once or twice without a straggler on those machines, whose processors differ by up to a factor of 2.
 - Jobs that are neither linear nor monotone still run in lockstep, with moves. Receivers would have to keep each source's last values.
