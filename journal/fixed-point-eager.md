@@ -28,8 +28,12 @@ so only figures of one series compare. With one worker of four 3x slow, perfect 
 |---|--:|--:|
 | Eager tasks without moves (`reassignment=false`) | 2.68 (2.46-2.96) | 7.87 (7.77-9.07) |
 | With moves after any 50 ms of slowness | 3.01 (2.55-3.87) | 3.73 (3.61-4.62) |
+| A later series: the present runtime | 3.59 (2.98-3.70) | 4.34 (4.14-4.53) |
+| The same series: `--sync barrier` | 4.57 (3.91-4.66) | 9.80 (9.26-11.54) |
 
-So moves give a factor of 2.1, and eager tasks alone give nothing: they ran 22 rounds and not 12. Without a straggler, 22 to 64 needless moves cost 12%, which led to the present rule.
+So moves give a factor of 2.1, and eager tasks alone give nothing: they ran 22 rounds and not 12. Without a straggler, 22 to 64 needless moves cost 12%, which led to the present rule, with none.
+The straggler then costs 21%, a barrier takes 2.3 times as long under it, and 1.3 times without it. The bypass of a slow relay and the group's combining were not timed alone.
+None of this was measured at the size of `graph`, and the runtime is far from 2.5 times as fast as the lockstep barrier.
 
 ## Separate machines
 
