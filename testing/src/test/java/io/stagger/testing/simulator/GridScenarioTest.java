@@ -39,6 +39,7 @@ class GridScenarioTest extends ShortageScenario {
     private final StageContext context;
     private final JobSummary.Builder summary;
     private int missingBlockCount;
+    private long cacheRebuildNanos;
 
     CountingStage(StageContext context) {
       this.context = context;
@@ -62,7 +63,11 @@ class GridScenarioTest extends ShortageScenario {
 
     private void countRound() {
       summary.setRounds(summary.getRounds() + 1);
-      context.reportProgress(StageProgress.newBuilder().setSummary(summary).build());
+      context.reportProgress(
+          StageProgress.newBuilder()
+              .setSummary(summary)
+              .setCacheRebuildNanos(cacheRebuildNanos)
+              .build());
       context.getEventLoop().schedule(Duration.ofMillis(100), this::countRound);
     }
 
@@ -124,6 +129,18 @@ class GridScenarioTest extends ShortageScenario {
     assertThat(stages.getLast().missingBlockCount).isPositive();
     assertThat(countAttempts()).isEqualTo(1);
     assertSlotsHoldTheirBlocks();
+  }
+
+  @Test
+  void aNewGridWaitsUntilItIsWorthTheCaches() {
+    stages.forEach(stage -> stage.cacheRebuildNanos = Duration.ofSeconds(10).toNanos());
+    simulator.runFor(Duration.ofSeconds(2));
+    startWorkers(WORKER_COUNT, 2 * WORKER_COUNT);
+
+    simulator.runFor(Duration.ofSeconds(18));
+    assertThat(countAttempts()).isEqualTo(1);
+    simulator.runFor(Duration.ofSeconds(12));
+    assertThat(countAttempts()).isEqualTo(2);
   }
 
   @Test
