@@ -50,6 +50,17 @@ class DifferingCopyScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void jobImportsTheInputAgainForABlockWithoutAMatchingCopy() throws IOException {
+    BlockId id = cluster.findLeader().getState().getBlocks().listBlocks().iterator().next();
+    for (var worker : cluster.listWorkers()) {
+      replaceCopy(worker, id);
+    }
+    simulator.runFor(Duration.ofSeconds(15));
+
+    assertCompletesCorrectly(submitOnDataset());
+  }
+
+  @Test
   void alteredHandleIsInvalidInput() {
     long leaseId = client.call(ClusterService::openUpload);
     BlockRef block = client.call(service -> service.uploadBlock(leaseId, OTHER_CONTENT));

@@ -16,12 +16,12 @@ class ReadErrorScenarioTest extends ShortageScenario {
   void storeDataset() {
     startCluster(2, 1L << 32);
     importDataset(workload.createSpec());
-    deleteInput(workload);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anAcceptedJobWaitsUntilTheDisksReadAgain(boolean restartsWorkers) {
+    deleteInput(workload);
     setUnreadable(0, true);
     setUnreadable(1, true);
     String jobId = submitOnDataset();
@@ -39,7 +39,16 @@ class ReadErrorScenarioTest extends ShortageScenario {
   }
 
   @Test
+  void aJobImportsTheInputAgainWhileNoDiskReads() {
+    setUnreadable(0, true);
+    setUnreadable(1, true);
+
+    assertCompletesCorrectly(submitOnDataset());
+  }
+
+  @Test
   void aCopyThatWasReportedFirstCountsAgain() {
+    deleteInput(workload);
     setUnreadable(0, true);
     simulator.runFor(Duration.ofSeconds(15));
     setUnreadable(1, true);
@@ -54,6 +63,7 @@ class ReadErrorScenarioTest extends ShortageScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aJobWaitsForAnUnreadableCopyAfterTheOtherDiskIsLost(int survivorIndex) {
+    deleteInput(workload);
     setUnreadable(0, true);
     setUnreadable(1, true);
     String jobId = submitOnDataset();

@@ -107,6 +107,25 @@ class SurplusCopyScenarioTest extends ShortageScenario {
         getJob(jobId).getStagesCount() > 1
             && getJob(jobId).getAccepted()
             && getLastStage(jobId).isRunning());
+
+    assertSurplusDeletionKeepsAttempt(jobId, /* stageIndex= */ 1);
+  }
+
+  @Test
+  void aJobOnTheDatasetWithTheSurplusCopiesKeepsItsAttempt() {
+    client.call(service -> service.deleteDataset("stored", 0).thenApply(_ -> "stored"));
+    importDataset(workload.createSpec());
+    datasetBlocks =
+        BlockTable.listBlockIds(cluster.findLeader().getState().getDataset("stored").getManifest());
+    createSurplusCopies();
+    setSlowdown(1000);
+    String jobId = submitJob(createStoredSpec(workload).putParameters("rounds", "20"));
+    runUntil(() -> getLastStage(jobId).isRunning());
+
+    assertSurplusDeletionKeepsAttempt(jobId, /* stageIndex= */ 0);
+  }
+
+  private void assertSurplusDeletionKeepsAttempt(String jobId, int stageIndex) {
     cluster.listWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(0));
     setSlowdown(1);
 
@@ -115,7 +134,7 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     cluster.listWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(LARGE_DISK_BYTES));
 
     assertThat(awaitEnd(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
-    assertThat(getJob(jobId).getStages(1).getAttemptCount()).isOne();
+    assertThat(getJob(jobId).getStages(stageIndex).getAttemptCount()).isOne();
   }
 
   @Test

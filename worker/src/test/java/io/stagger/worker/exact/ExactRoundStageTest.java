@@ -1,6 +1,7 @@
 package io.stagger.worker.exact;
 
 import static io.stagger.worker.exact.ExactScenario.COSTLY_REBUILD_MICROS;
+import static io.stagger.worker.exact.ExactScenario.REBUILD_COST_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.transport.proto.SyncMode;
@@ -15,6 +16,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All durations are virtual, so the comparisons do not depend on the machine. */
 class ExactRoundStageTest {
@@ -52,26 +54,48 @@ class ExactRoundStageTest {
   }
 
   @Test
+  @ExpectedToFail(REBUILD_COST_LIMIT)
   void stragglersCostLittleMoreThanTheirLostCapacityWithCostlyRebuilds() {
     Duration healthy = runWithStragglers(SyncMode.SYNC_MODE_BARRIER, 1);
-    assertThat(runWithStragglers(SyncMode.SYNC_MODE_PARTIAL, 3, COSTLY_REBUILD_MICROS))
+    assertThat(
+            runWithStragglers(
+                SyncMode.SYNC_MODE_PARTIAL, 3, COSTLY_REBUILD_MICROS, /* sendsCache= */ false))
+        .isLessThan(healthy.multipliedBy(115).dividedBy(100));
+  }
+
+  @Test
+  void stragglersCostLittleMoreThanTheirLostCapacityWithSentCaches() {
+    Duration healthy = runWithStragglers(SyncMode.SYNC_MODE_BARRIER, 1);
+    assertThat(
+            runWithStragglers(
+                SyncMode.SYNC_MODE_PARTIAL, 3, COSTLY_REBUILD_MICROS, /* sendsCache= */ true))
         .isLessThan(healthy.multipliedBy(115).dividedBy(100));
   }
 
   @Test
   void slicesLeaveSlowWorkerOnceAndReturnWhenItRecovers() {
-    assertSlicesLeaveOnceAndReturn(9_000);
+    assertSlicesLeaveOnceAndReturn(9_000, /* sendsCache= */ false);
   }
 
   @Test
+  @ExpectedToFail(REBUILD_COST_LIMIT)
   void slicesLeaveSlowWorkerOnceAndReturnWithFewCostlyRebuilds() {
-    ExactScenario scenario = assertSlicesLeaveOnceAndReturn(COSTLY_REBUILD_MICROS);
+    ExactScenario scenario =
+        assertSlicesLeaveOnceAndReturn(COSTLY_REBUILD_MICROS, /* sendsCache= */ false);
     assertThat(scenario.taskCounts.getOrDefault("rebuild", 0)).isLessThanOrEqualTo(45);
   }
 
-  private static ExactScenario assertSlicesLeaveOnceAndReturn(long rebuildMicros) {
+  @Test
+  void slicesLeaveSlowWorkerOnceAndReturnWithSentCaches() {
+    ExactScenario scenario =
+        assertSlicesLeaveOnceAndReturn(COSTLY_REBUILD_MICROS, /* sendsCache= */ true);
+    assertThat(scenario.taskCounts.getOrDefault("rebuild", 0)).isLessThanOrEqualTo(45);
+  }
+
+  private static ExactScenario assertSlicesLeaveOnceAndReturn(
+      long rebuildMicros, boolean sendsCache) {
     ExactScenario scenario = new ExactScenario(4, WORKER_COUNT, LAST_ROUND);
-    scenario.setRebuildMicros(rebuildMicros);
+    scenario.setMoveCost(rebuildMicros, sendsCache);
     scenario.startAttempt();
     scenario.runUntilRound(3);
     scenario.harness.getProcess(5).setSlowdown(3);
@@ -115,17 +139,24 @@ class ExactRoundStageTest {
 
   @Test
   void recoveredWorkerGetsNoMoreSlicesThanItLost() {
-    assertRecoveredWorkerRegainsSlices(12, 9_000);
+    assertRecoveredWorkerRegainsSlices(12, 9_000, /* sendsCache= */ false);
   }
 
   @Test
+  @ExpectedToFail(REBUILD_COST_LIMIT)
   void recoveredWorkerRegainsItsSlicesInTwoRoundsWithCostlyRebuilds() {
-    assertRecoveredWorkerRegainsSlices(8, COSTLY_REBUILD_MICROS);
+    assertRecoveredWorkerRegainsSlices(8, COSTLY_REBUILD_MICROS, /* sendsCache= */ false);
   }
 
-  private static void assertRecoveredWorkerRegainsSlices(int lastRound, long rebuildMicros) {
+  @Test
+  void recoveredWorkerRegainsItsSlicesInTwoRoundsWithSentCaches() {
+    assertRecoveredWorkerRegainsSlices(8, COSTLY_REBUILD_MICROS, /* sendsCache= */ true);
+  }
+
+  private static void assertRecoveredWorkerRegainsSlices(
+      int lastRound, long rebuildMicros, boolean sendsCache) {
     ExactScenario scenario = new ExactScenario(15, WORKER_COUNT, lastRound);
-    scenario.setRebuildMicros(rebuildMicros);
+    scenario.setMoveCost(rebuildMicros, sendsCache);
     scenario.harness.getProcess(5).setSlowdown(6);
     scenario.startAttempt();
     scenario.runUntilRound(6);
@@ -251,13 +282,14 @@ class ExactRoundStageTest {
   }
 
   private static Duration runWithStragglers(SyncMode mode, double slowdown) {
-    return runWithStragglers(mode, slowdown, 15_000);
+    return runWithStragglers(mode, slowdown, 15_000, /* sendsCache= */ false);
   }
 
-  private static Duration runWithStragglers(SyncMode mode, double slowdown, long rebuildMicros) {
+  private static Duration runWithStragglers(
+      SyncMode mode, double slowdown, long rebuildMicros, boolean sendsCache) {
     ExactScenario scenario = new ExactScenario(3, WORKER_COUNT, 10);
     scenario.spec.setSyncMode(mode);
-    scenario.setRebuildMicros(rebuildMicros);
+    scenario.setMoveCost(rebuildMicros, sendsCache);
     scenario.harness.getProcess(0).setSlowdown(slowdown);
     scenario.harness.getProcess(11).setSlowdown(slowdown);
     scenario.startAttempt();

@@ -71,6 +71,8 @@ final class ExactScenario {
   /** The time to rebuild a moved slice's cache, about 13 times that of a map task. */
   static final long COSTLY_REBUILD_MICROS = 40_000;
 
+  static final String REBUILD_COST_LIMIT = "a moved slice's cache is rebuilt instead of sent";
+
   /** The time to decode a moved slice's whole cache and to map with it. */
   private static final long WHOLE_CACHE_RESTORE_MICROS = 4_000;
 
@@ -125,10 +127,10 @@ final class ExactScenario {
     });
   }
 
-  /** Sets the time of a rebuild. A job whose rebuilds are costly sends its whole cache. */
-  void setRebuildMicros(long micros) {
+  /** Sets the time of a rebuild, and whether a moved slice's cache is sent instead. */
+  void setMoveCost(long micros, boolean sendsCache) {
     rebuildMicros = micros;
-    if (micros >= COSTLY_REBUILD_MICROS) {
+    if (sendsCache) {
       useShardedJob(0, 1);
     }
   }

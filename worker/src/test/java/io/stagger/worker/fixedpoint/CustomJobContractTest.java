@@ -176,6 +176,7 @@ class CustomJobContractTest {
         .schedule(Duration.ofSeconds(20), () -> fixture.harness.killWorker(lostWorker));
     assertCompletesWithinTolerance(fixture, job);
     assertThat(fixture.countTasks(1)).isPositive();
+    assertThat(fixture.countUnits(1)).isPositive();
     assertThat(fixture.epochs.values())
         .noneMatch(epoch -> epoch.getExcludedSlotsList().contains(1));
   }

@@ -47,6 +47,7 @@ class GraphAlgorithmsTest {
 
     assertThat(fixture.awaitCertifiedRanks().getSummary().getGlobalRounds()).isBetween(1L, 10L);
     assertThat(fixture.handovers).isEmpty();
+    assertThat(fixture.slowWorkers).isEmpty();
     assertThat(fixture.listRecoveries()).isEmpty();
   }
 

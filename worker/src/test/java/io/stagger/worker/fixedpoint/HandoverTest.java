@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Units move for speed between two of their tasks, with their values. */
 class HandoverTest {
@@ -60,7 +61,7 @@ class HandoverTest {
   void slowWorkerAddsFewExchangesAndLessTimeThanWithBarrier(int groupSize) {
     FixedPointFixture fixture = createFixture(1, generateGraph(1), groupSize);
     FixedPointFixture barrier = createFixture(1, generateGraph(1), groupSize);
-    // With this tolerance, the barrier has nine steps left when the worker slows down.
+    // With this tolerance, both jobs are still running when the worker slows down.
     fixture.spec.putParameters("tolerance", "1e-10");
     barrier.spec.putParameters("tolerance", "1e-10");
 
@@ -69,6 +70,35 @@ class HandoverTest {
     assertThat(exchangeCount)
         .isLessThanOrEqualTo(runWithSlowWorker(barrier, SyncMode.SYNC_MODE_BARRIER) + 2);
     assertThat(getDuration(fixture)).isLessThan(getDuration(barrier).multipliedBy(2).dividedBy(3));
+  }
+
+  /** The limits are two thirds of the times of a barrier with Anderson mixing and a solve. */
+  @ParameterizedTest
+  @CsvSource({"3, 1e-10, 3579", "9, 1e-10, 3579", "9, 1e-6, 1349"})
+  void jobTakesTwoThirdsOfAcceleratedBarrierTime(
+      int groupSize, String tolerance, long barrierMillis) {
+    assertTakesTwoThirdsOf(barrierMillis, groupSize, tolerance);
+  }
+
+  @Test
+  @ExpectedToFail("the job takes 946 ms, and the limit is 899 ms")
+  void jobInThreeGroupsTakesTwoThirdsOfAcceleratedBarrierTimeAtDefaultTolerance() {
+    assertTakesTwoThirdsOf(1349, 3, "1e-6");
+  }
+
+  private static void assertTakesTwoThirdsOf(long barrierMillis, int groupSize, String tolerance) {
+    FixedPointFixture fixture = createFixture(1, generateGraph(1), groupSize);
+    fixture.spec.putParameters("tolerance", tolerance);
+    fixture.spec.putTuning("checkpoint-interval-millis", "1000000");
+    fixture.startAttempt();
+    fixture
+        .harness
+        .getSimulator()
+        .schedule(Duration.ofSeconds(1), () -> fixture.setSlowdown(SLOW_WORKER, 4));
+
+    fixture.awaitCertifiedRanks();
+
+    assertThat(getDuration(fixture)).isLessThan(Duration.ofMillis(barrierMillis * 2 / 3));
   }
 
   /** The limit is two thirds of 3,430 ms, which a barrier takes without a solve in every step. */
@@ -105,6 +135,22 @@ class HandoverTest {
     assertThat(getDuration(fixture)).isLessThan(getDuration(barrier).multipliedBy(2).dividedBy(3));
   }
 
+  /** At the default tolerance, a job in partial mode can end before a slowdown after one second. */
+  @ParameterizedTest
+  @CsvSource({"3, 100", "3, 300", "3, 500", "9, 100", "9, 300", "9, 500"})
+  void jobMeetsTheSameLimitsIfWorkerSlowsDownEarlier(int groupSize, long delayMillis) {
+    FixedPointFixture fixture = createFixture(1, generateGraph(1), groupSize);
+    FixedPointFixture barrier = createFixture(1, generateGraph(1), groupSize);
+    startAndSlowWorker(fixture, SyncMode.SYNC_MODE_PARTIAL, Duration.ofMillis(delayMillis));
+    startAndSlowWorker(barrier, SyncMode.SYNC_MODE_BARRIER, Duration.ofMillis(delayMillis));
+    assertThat(fixture.harness.isFinished()).isFalse();
+
+    assertThat(awaitExchangeCount(fixture)).isLessThanOrEqualTo(awaitExchangeCount(barrier) + 2);
+    assertThat(getDuration(fixture))
+        .isLessThan(Duration.ofMillis(3430 * 2 / 3))
+        .isLessThan(getDuration(barrier).multipliedBy(2).dividedBy(3));
+  }
+
   /** A healthy step takes less than 50 ms, and the delay is too short for a restart. */
   @Test
   void otherWorkersContinueWhileWorkerIsDelayed() {
@@ -139,10 +185,18 @@ class HandoverTest {
 
   /** Slows a worker after one second, and returns the number of exchanges of the certified job. */
   private static long runWithSlowWorker(FixedPointFixture fixture, SyncMode mode) {
+    startAndSlowWorker(fixture, mode, Duration.ofSeconds(1));
+    return awaitExchangeCount(fixture);
+  }
+
+  private static void startAndSlowWorker(FixedPointFixture fixture, SyncMode mode, Duration delay) {
     fixture.spec.setSyncMode(mode).putTuning("checkpoint-interval-millis", "1000000");
     fixture.startAttempt();
-    fixture.harness.getSimulator().runFor(Duration.ofSeconds(1));
+    fixture.harness.getSimulator().runFor(delay);
     fixture.setSlowdown(SLOW_WORKER, 4);
+  }
+
+  private static long awaitExchangeCount(FixedPointFixture fixture) {
     return (long)
         fixture.awaitCertifiedRanks().getSummary().getMetricsOrThrow("crossGroupExchanges");
   }

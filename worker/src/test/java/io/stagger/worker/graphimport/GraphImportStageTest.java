@@ -147,7 +147,7 @@ class GraphImportStageTest {
     List<GraphPartition> partitions = fixture.readPartitions(fixture.importGraph());
 
     assertThat(partitions.getFirst().getEdgeCount())
-        .isGreaterThan(3 * partitions.getLast().getEdgeCount() / 2);
+        .isGreaterThan(3 * partitions.getLast().getEdgeCount());
   }
 
   @ParameterizedTest
@@ -217,7 +217,7 @@ class GraphImportStageTest {
   }
 
   /** Returns 40,000 edges among hosts of 50 pages, with duplicates and self-loops. */
-  private static List<String> createLines(IntFunction<String> formatId) {
+  static List<String> createLines(IntFunction<String> formatId) {
     SplittableRandom random = new SplittableRandom(1);
     return IntStream.range(0, 40_000)
         .map(edge -> edge / 8)

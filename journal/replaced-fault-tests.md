@@ -1,0 +1,55 @@
+# Tests of replaced mechanisms
+
+The fixed-point runtime, the graph import, the exact-round reduce, the job scheduler and output deletion were replaced after 8de555d6. A model that wrote none of these changes read the diff of the existing tests. Where a test had changed, its original limit or workload ran again on the new code, and assertions checked that its faults still hit a running job. No loss or wrong answer appeared. All times are simulated.
+
+## Weakened, and the original fails
+
+These are marked as expected to fail. Each costs only time.
+
+| Test | What had changed | With the original |
+|---|---|---|
+| The four `…CostlyRebuilds` tests of `ExactRoundStageTest` and `ExactRoundRecoveryTest` | They lost their marker because their job sent its cache, so a move cost 4 ms instead of 40 ms. That workload is now `…WithSentCaches`. | A job that rebuilds regains 29 slices (limit: over 50) and 7 (45 to 60), keeps 27 away (under 8), and takes 2.64 s (2.60 s). |
+| `HandoverTest.jobInThreeGroupsTakesTwoThirdsOfAcceleratedBarrierTimeAtDefaultTolerance` | See the next section. | 946 ms (899 ms) |
+| The two `…InProportionToItsSpeed` tests of `UnevenImportTest` | Two tests gave a worker at a third of the speed 4 to 8 of 60 units. Their successor limits only the time, to 1.5 times. | It builds 3 and 0 units. The upper limit holds. |
+
+## HandoverTest's limits moved with its baseline
+
+The limits are relative to `--sync barrier`, which lost Anderson mixing and the gathered solve. With the same slow worker:
+
+| Tolerance | Barrier at 8de555d6 | Barrier now | Partial now, in three groups and in one |
+|---|---|---|---|
+| 1e-6 | 1,349 ms, 27 exchanges | 6,008 ms, 113 | 946 ms, 27; 838 ms, 17 |
+| 1e-10 | 3,579 ms, 43 exchanges | 10,718 ms, 183 | 1,636 ms, 47; 1,388 ms, 27 |
+
+So "two thirds of the barrier" became 3 to 4.5 times looser, and a ratio to today's barrier overstates the gain. The comparison is approximate, because the old fixture charged work only for sweeps. The old barrier's times are now absolute limits. The old limit of 45 exchanges at 1e-10 is missed by 2 in three groups. It is not pinned, because an exchange no longer makes any worker wait.
+
+The four cases at the default tolerance also ended before their slowdown after 1 s, so they injected no fault in partial mode. `jobMeetsTheSameLimitsIfWorkerSlowsDownEarlier` asserts that the job is running, and takes 892 to 1,022 ms. `otherWorkersContinueWhileWorkerIsDelayed` keeps its limit, in rounds.
+
+## Restored, and passing
+
+| Test | What was missing |
+|---|---|
+| `SurplusCopyScenarioTest.aJobOnTheDatasetWithTheSurplusCopiesKeepsItsAttempt` | The workload had changed to a dataset without surplus copies. |
+| `ReadErrorScenarioTest`, `DifferingCopyScenarioTest`: `…ImportsTheInputAgain…` | The old cases now delete their input, so no test had these faults with an input. |
+| `GraphImportStageTest.makesPartitionsWithManyRemoteTargetsSmaller` | Its factor of 3 had become 1.5. |
+| `GraphAlgorithmsTest.certifiesRanksWithoutReassignment`, `CustomJobContractTest` | No healthy worker counts as slow, and a slow one keeps a unit. |
+| `UnevenImportTest` | A worker that is 10 times slower reads under a third of its splits. Clustering tasks end out of order. |
+| `WarmStartOrderTest` | The order of a warm start was tested in the phases only, not from its file. |
+| `SizeLimitsTest`, `TextIdPoolTest` | A result above a block, an out-degree above 2^31, and ids with equal hashes |
+
+## Accepted
+
+| Change | Reason |
+|---|---|
+| `StageHarness` commits a block with one live holder on a grid | The leader now repairs such a block before it commits. With two holders required, every exact-round, fixed-point and import stage test passes. Only one new churn case of `PipelineRuntimeTest` needs the change. |
+| `FixedPointFaultTest`, and `StreamContinuityTest` as `GridExchangeTest` | Equal seeds and faults, with group sizes for group rounds. 314 of 320 random faults and all 64 pauses hit a running job. |
+| `CheckpointProgressTest` allows a second commit | It is the final one, within the same time limit. |
+| `checkpointsAfterOneRoundThatOutlastsTheInterval` has tasks twice as long | It also passes with the original ones. |
+| Random exact-round faults skip a victim that shares a unit with an earlier one | The old victims were chosen for the same property. |
+| Two `OverlappingExportScenarioTest` cases slow a host | That fixes the order that the fault needs. Both also pass without it. |
+| `WriteRetryScenarioTest` ignores the dataset's blocks | The grid copies them on purpose. The job's own blocks are checked as before. |
+| `refusesAJobThatCannotFitWithTheNumbers` has 10,000 bytes for 100, and `MemoryLimitTest` twice the k | With 100 bytes, the out-degree limit refuses first. The old k now fits. |
+| Tests of a late deletion, and of an export before all workers have reported | Both behaviours were removed because they could lose an output. The faults remain, and assert the new behaviour. |
+| `PartitionerTest`, `PartitionLimitsTest`, `IdDictionaryTest` | `OrderingTest`, `TaskSizeTest`, `PiecesTest` and the restored tests have their limits. The import's limit on distinct ids is gone. |
+| `InboxTest`, `VersionCodecTest`, `RoutesTest` | `ExactlyOnceTest`, `SectionCodecTest` and `OutboxTest` test their successors. Exchanged values no longer have a checksum of their own, and only a global round detects a wrong one. |
+| `GatheredSystemTest`, the shuffle's `ExchangeTest`, `CancellableReaderTest`, the tests of the mixing history | The mechanisms are gone. A task now closes its own reader, in a try-with-resources statement. |
