@@ -59,6 +59,9 @@ These runs precede 97b6d2b6, which removes `route` for such ids. The import send
 An eighth of `page-32`, 500 million edges on the same workers, in new JVMs, verified, one run each: 25.7 s in crawl order (205 core-ns an edge), and 143 s with hashed ids, at a load of
 about 70. The hashed run spilled about 18 GB.
 
+Three workers of 512 MiB imported, ranked and verified 100 million edges with hashed ids, and 97 million with URLs and in crawl order: at least 64.7 million a GiB.
+Their anonymous memory peaked at 1,505 to 1,661 MiB during the imports.
+
 ## Wrong guesses
 
 - **Recomputation is enough.** It bounds the work of a death, but not its latency, and the work grows with the import's age.
