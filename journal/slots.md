@@ -36,7 +36,8 @@ All ran on four cores of a 32-core machine whose load average was 35 to 75. Equa
 
 The rest of the job is 1.3 times as fast, against a target of 1.6 and a limit of 1.8. The handover came 6 s after the command that started the workers, and took 0.2 to 0.6 s.
 The next 8 s ran at half the old speed: the new JVMs are cold, and moved points have lost their bounds. Rounds 27 to 100 took 32 s, against about 44 s on two workers and 21 s on four from the start.
-So the rounds after a switch stay slower than on a grid that never changed. That was not profiled.
+PageRank was measured once, on a job too short to gain: 13.2 s against 14.5 s, with the handover after 4 s and 59 rounds against 40.
+For k-means, the rounds after a switch stay slower than on a grid that never changed. That was not profiled.
 
 **Preemption.** `page-32` at an eighth of its cores, with 128 million edges, 100,000 points, k = 12,500 and `--time-scale 0.2`. One of four workers is lost every 20 s, and replaced 12 s later. Every result was verified.
 
@@ -47,12 +48,17 @@ So the rounds after a switch stay slower than on a grid that never changed. That
 
 The missing capacity alone gives a ratio of 1.18 here, and 1.04 with 16 workers. With four workers, any two vacant slots share a unit, which ends the attempt.
 
+**A death every few seconds**, among seven workers and on 60 million edges with hashed ids. With one every 5 s, PageRank completes in 74 s.
+With one every 6.5 s and damping 0.995, one attempt commits 456 rounds in 170 s, but does not finish. Without deaths it needs 810 rounds and 167 s.
+
 **Simulation.** Each seed loses 1 to 31 workers of 6 to 12, with a burst of a third and with growth. 150 seeds of each job matched the references.
 
 ## Wrong guesses
 
 - **A recomputation can drop a graph's checkpoint.** A reader that had seen a committed round then found none. The checkpoint now stays for readers, and is marked as outdated.
-- **Any lost result can be recomputed.** PageRank's new ranks differ within the tolerance, and all exports of a job must be equal. So only a result that was never exported is.
+- **Any lost result can be recomputed.** PageRank's new ranks differ within the tolerance, and all exports of a job must be equal. So only a result that no lease and no commit of an export has touched is.
+- **An export can continue on the recomputed result.** A staged export kept the parts of its first attempt, and completed with 33,339 vertices twice. An export that has had an attempt now fails, and the client starts another.
+- **A bound below 1e-10 need not be reached again.** `job.json` then stated 3.5e-11 for an error of 9.3e-5. A recomputed result now commits only within the first bound.
 - **The confirmation of a result belongs to its job.** After a recomputation it waited for ever for the blocks of the replaced result.
 
 ## Open

@@ -71,9 +71,19 @@ final class ResultExporter {
           "job %s has no final result, because it is %s%s"
               .formatted(job.id(), job.state(), error == null ? "" : ": " + error.message()));
     }
-    return output.isOnWorkers()
-        ? exportToWorkerDisks()
-        : exportThroughWorkers().orElseGet(() -> downloadRound("final"));
+    while (true) {
+      try {
+        lastUnblockedSeconds = 0;
+        return output.isOnWorkers()
+            ? exportToWorkerDisks()
+            : exportThroughWorkers().orElseGet(() -> downloadRound("final"));
+      } catch (StaggerException e) {
+        // The next export writes the recomputed result to a staging location of its own.
+        if (!String.valueOf(e.getMessage()).contains(ExportOptions.RESULT_REPLACED_MESSAGE)) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** A running job's round is downloaded, since only a lease ties {@code job.json} to one round. */
@@ -95,6 +105,11 @@ final class ResultExporter {
       fallbackSubmitTime = Instant.parse(export.submitTime());
       if (!export.state().hasEnded()) {
         leader.trySendRequest(ApiRequest.of("POST", "/v1/jobs/%s/cancel", export.id()));
+      }
+      ErrorDetail error = export.error();
+      if (error != null && error.code() == ErrorCode.DATA_LOST) {
+        // A download would lack the same block, and would not say why it was not recomputed.
+        throw error.toException();
       }
       return export.state() == JobState.COMPLETE
           ? Optional.of(publishOutput(staged, job, Instant.parse(export.submitTime())))
@@ -142,7 +157,8 @@ final class ResultExporter {
   }
 
   private boolean isBlocked(JobStatus export) {
-    if (export.waitReason() == null) {
+    String waitReason = export.waitReason();
+    if (waitReason == null || waitReason.endsWith(ExportOptions.RECOMPUTING_SUFFIX)) {
       lastUnblockedSeconds = export.seconds().total();
     }
     return export.seconds().total() - lastUnblockedSeconds > BLOCKED_TIMEOUT_SECONDS;

@@ -141,6 +141,9 @@ public final class CommitRule {
         job.clearResultMayExceedDisk();
       }
     }
+    if (stage.getKind() == StageKind.STAGE_KIND_EXPORT) {
+      RecomputeTransitions.recordRead(state, job.getSpec().getExport().getSourceJobId());
+    }
     RecomputeTransitions.dropReplacedStages(job);
     updateAcceptance(job);
   }

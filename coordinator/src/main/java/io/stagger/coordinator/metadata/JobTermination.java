@@ -8,7 +8,9 @@ import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.StageRecord;
 import io.stagger.coordinator.proto.StageView;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.storage.BlockClient;
+import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
@@ -132,7 +134,8 @@ public final class JobTermination {
       }
     } else if (!job.getRecomputedJobId().isEmpty()) {
       // The job's own record pins the blocks until that of the original job does.
-      RecomputeTransitions.replaceResult(state, job.getRecomputedJobId(), result);
+      RecomputeTransitions.replaceResult(
+          state, job.getRecomputedJobId(), result, this::failReplacedExport);
     } else if (spec.getAlgorithm().isEmpty()) {
       state.addDataset(
           DatasetRecord.newBuilder()
@@ -148,6 +151,20 @@ public final class JobTermination {
         ended.setUploads(JobStage.collectRequiredUploads(job));
       }
     }
+  }
+
+  private void failReplacedExport(JobRecord export) {
+    forceEnd(
+        EndJob.newBuilder()
+            .setJobId(export.getId())
+            .setState(JobState.JOB_STATE_FAILED)
+            .setFailure(
+                Failure.newBuilder()
+                    .setKind(FailureKind.FAILURE_KIND_DATA_LOST)
+                    .setMessage(ExportOptions.RESULT_REPLACED_MESSAGE))
+            .addStatistics(export.getStages(0).getView().getStatistics())
+            .setSeparatesAuxiliaryRecords(true)
+            .build());
   }
 
   void confirmExport(String jobId) {

@@ -45,6 +45,7 @@ final class LeaseTransitions {
       JobRecord job = state.getJobs().getJob(command.getJobId());
       lease.setManifest(getReadableRound(job, command.getLatestRound()));
       lease.setResultJobId(command.getLatestRound() ? "" : job.getId());
+      RecomputeTransitions.recordRead(state, job.getId());
     }
     state.putLease(lease.setId(state.allocateScope()).build());
     return lease.getId();

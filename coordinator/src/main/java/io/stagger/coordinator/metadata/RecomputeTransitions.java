@@ -9,6 +9,7 @@ import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageKind;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * until they are replaced, so that the job can return to them.
  */
 public final class RecomputeTransitions {
-  /** PageRank cannot certify every bound that it has reached by chance. */
-  private static final double MIN_TOLERANCE = 1e-10;
-
   private final ClusterState state;
   private final JobTable jobs;
   private final JobSubmission submission;
@@ -103,7 +101,7 @@ public final class RecomputeTransitions {
     double errorBound = original.getSummary().getMetricsOrDefault("errorBound", 0);
     if (spec.getAlgorithm().equals("pagerank")
         && !spec.containsParameters("rounds")
-        && errorBound >= MIN_TOLERANCE) {
+        && errorBound > 0) {
       spec.putParameters("tolerance", Double.toString(errorBound));
     }
     JobRecord.Builder job =
@@ -112,6 +110,16 @@ public final class RecomputeTransitions {
             .putAllRequiredInputVersions(original.getSummary().getInputVersionsMap());
     jobs.putJob(job.setId(JobTable.formatJobId(state.allocateScope())));
     return job.getId();
+  }
+
+  /** Notes that a lease or an export's commit may show values of the result of {@code jobId}. */
+  static void recordRead(ClusterState state, String jobId) {
+    JobRecord job = state.getJobs().findJob(jobId);
+    if (job != null
+        && job.getState() == JobState.JOB_STATE_COMPLETE
+        && state.getMetadataVersion() > 0) {
+      state.getJobs().putJob(job.toBuilder().setIsResultRead(true));
+    }
   }
 
   /** Returns the result or the dataset that {@code job} has left, or null. */
@@ -130,14 +138,18 @@ public final class RecomputeTransitions {
   }
 
   /**
-   * Replaces the result or dataset of {@code jobId}, also in its readers, if it is still needed.
+   * Replaces the result or dataset of {@code jobId}, also in its readers, if it is still needed. No
+   * location may get parts of two results, so an export that has had an attempt goes to {@code
+   * failExport} instead.
    */
-  static void replaceResult(ClusterState state, String jobId, Manifest result) {
+  static void replaceResult(
+      ClusterState state, String jobId, Manifest result, Consumer<JobRecord> failExport) {
     JobRecord original = state.getJobs().findJob(jobId);
     Manifest replaced = original == null ? null : findRetainedResult(state, original);
     if (original == null
         || replaced == null
         || original.getExportVersion() > 0
+        || original.getIsResultRead()
         || BlockTable.listBlockIds(replaced).stream()
             .noneMatch(block -> state.getBlocks().listLiveHolders(block).isEmpty())) {
       return;
@@ -150,7 +162,12 @@ public final class RecomputeTransitions {
       state.addDataset(dataset.toBuilder().setManifest(result).build());
     }
     for (JobRecord reader : state.getJobs().listActiveJobs()) {
-      if (reader.getSource().equals(replaced) && !JobStage.getLastStage(reader).isFinished()) {
+      if (!reader.getSource().equals(replaced)) {
+        continue;
+      }
+      if (reader.getSpec().hasExport() && reader.getStages(0).getView().getAttemptCount() > 0) {
+        failExport.accept(reader);
+      } else if (!JobStage.getLastStage(reader).isFinished()) {
         state
             .getJobs()
             .putJob(

@@ -29,6 +29,13 @@ public record ExportOptions(
   public static final String TOP = "top";
   public static final String JOB_JSON = "job-json";
 
+  /** Ends the wait reason of a job whose data is being computed again. */
+  public static final String RECOMPUTING_SUFFIX = "; recomputing it";
+
+  /** The error of an export whose location may have parts of a result that has been replaced. */
+  public static final String RESULT_REPLACED_MESSAGE =
+      "the result was lost during this export, and has been recomputed; export it again, and use a new location if it was staged";
+
   private static final String MINIMAL_JOB_JSON = "{\"" + StagedOutput.JOB_FILE_FIELD + "\": null}";
 
   /** Returns false if the client publishes what the workers write. */

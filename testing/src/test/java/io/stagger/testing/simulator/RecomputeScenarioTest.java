@@ -198,6 +198,80 @@ class RecomputeScenarioTest extends ShortageScenario {
     assertCompletesCorrectly(submitJob(createStoredSpec(workload)));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExportThatHasStartedNeverWritesTheRecomputedResult(
+      boolean returnsEmpty, @TempDir Path directory) {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    String jobId = submitJob(workload.createSpec());
+    awaitEnd(jobId);
+    try (StagedOutput staged = StagedOutput.create(directory.resolve("output").toString(), false)) {
+      setSlowdown(1000);
+      String exportId =
+          submitJob(
+              JobSpec.newBuilder()
+                  .setExport(
+                      ExportSpec.newBuilder()
+                          .setSourceJobId(jobId)
+                          .setLocation(staged.getStagingLocation())));
+      runUntil(() -> getLastStage(exportId).isRunning());
+      stopHolders(getRecord(jobId).getLastRound(), jobId, returnsEmpty);
+      setSlowdown(1);
+
+      assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("export it again");
+    }
+    workload.checkFinalResult(client.readRound(jobId, false));
+  }
+
+  @Test
+  void aRecomputedResultMeetsTheFirstBoundHoweverLowItIs() {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    String jobId = submitJob(workload.createSpec().putParameters("tolerance", "5e-11"));
+    double errorBound = awaitEnd(jobId).getSummary().getMetricsOrThrow("errorBound");
+    stopHolders(getRecord(jobId).getLastRound(), jobId, true);
+
+    submitJob(
+        JobSpec.newBuilder()
+            .setExport(ExportSpec.newBuilder().setSourceJobId(jobId).setLocation("/unused")));
+    runUntil(() -> !findRecomputation().isEmpty());
+
+    assertThat(findRecomputation().getFirst().getSpec().getParametersMap())
+        .containsEntry("tolerance", Double.toString(errorBound));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResultThatAClientMayHaveSeenIsNotRecomputed(boolean usesLease, @TempDir Path directory) {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    String jobId = submitJob(workload.createSpec());
+    awaitEnd(jobId);
+    try (StagedOutput staged = StagedOutput.create(directory.resolve("output").toString(), false)) {
+      if (usesLease) {
+        long leaseId = client.call(service -> service.openResult(jobId, false)).getLeaseId();
+        client.call(service -> service.closeLease(leaseId, false));
+      } else {
+        awaitEnd(
+            submitJob(
+                JobSpec.newBuilder()
+                    .setExport(
+                        ExportSpec.newBuilder()
+                            .setSourceJobId(jobId)
+                            .setLocation(staged.getStagingLocation())
+                            .setStaged(true))));
+      }
+      stopHolders(getRecord(jobId).getLastRound(), jobId, true);
+
+      assertThat(exportResult(jobId, staged.getStagingLocation()).getFailure().getMessage())
+          .contains("every read of a job has the same values");
+    }
+  }
+
+  private List<JobRecord> findRecomputation() {
+    return cluster.findLeader().getState().getJobs().listJobs().stream()
+        .filter(job -> !job.getRecomputedJobId().isEmpty())
+        .toList();
+  }
+
   private JobView exportResult(String jobId, String location) {
     return awaitEnd(
         submitJob(

@@ -8,6 +8,7 @@ import io.stagger.coordinator.proto.EndJob;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
@@ -140,7 +141,7 @@ public final class JobAborter {
     String reason =
         blocks.describeUnavailable(unavailable)
             + (obstacle == null
-                ? "; recomputing it"
+                ? ExportOptions.RECOMPUTING_SUFFIX
                 : "; it cannot be recomputed: " + obstacle.cause());
     if (isLost && obstacle != null && !obstacle.isTemporary()) {
       failJob(job, FailureKind.FAILURE_KIND_DATA_LOST, reason);

@@ -200,8 +200,8 @@ final class RecomputePolicy {
       return "it is not the retained result or dataset of a complete job that is still listed";
     }
     JobSpec spec = source.getSpec();
-    if (source.getExportVersion() > 0) {
-      return "it was exported before, and all exports of a job have the same values";
+    if (source.getExportVersion() > 0 || source.getIsResultRead()) {
+      return "it may have been read before, and every read of a job has the same values";
     } else if (!JobSubmission.listUploadedBlocks(spec).stream()
         .allMatch(block -> state.getBlocks().isReferenced(block.getId()))) {
       return "the job's attachments were deleted";
@@ -268,7 +268,10 @@ final class RecomputePolicy {
       JobRecord original = state.getJobs().findJob(job.getRecomputedJobId());
       Manifest replaced =
           original == null ? null : RecomputeTransitions.findRetainedResult(state, original);
-      if (replaced == null || isReadable(replaced)) {
+      if (original == null
+          || replaced == null
+          || original.getIsResultRead()
+          || isReadable(replaced)) {
         term.proposeDecision(
             "cancelling " + job.getId() + ": no result needs to be recomputed",
             LogEntry.newBuilder()
