@@ -9,6 +9,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [General acceleration of linear jobs](fixed-point-acceleration.md)
 - [How asynchronous PageRank rounds should be](fixed-point-asynchrony.md)
 - [A gathered solve on one worker of each group](fixed-point-distributed-solve.md)
+- [The eager fixed-point runtime](fixed-point-eager.md)
 - [The exchange of fixed-point jobs](fixed-point-exchange.md)
 - [Partition groups for fixed-point jobs](fixed-point-groups.md)
 - [Moving partitions without losing rounds](fixed-point-handover.md)
@@ -28,6 +29,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Choosing the partitioner](graph-partitioner.md)
 - [Reusing yesterday's partitioning](graph-warm-start.md)
 - [The phases of a graph import](import-phases.md)
+- [Import as retryable tasks](import-tasks.md)
 - [The stored graph: a contract between import, iteration and membership](stored-graph.md)
 - [A job on a stored point dataset with ids was accepted although its result could not fit](stored-ids-exceed-disk.md)
 
@@ -80,6 +82,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Limits and suspected bugs of the two runtimes](runtime-limits.md)
 - [Security limits that lie outside the promises](security-limits.md)
 - [One runtime, and exact rounds on separate machines](shared-runtime.md)
+- [Slots: workers that join a running stage](slots.md)
 - [Connections before the job](standby-connections.md)
 - [Authenticating and encrypting node links](transport-security.md)
 - [Resident memory of workers](worker-memory.md)
@@ -144,6 +147,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What the peer comparison times](peer-comparison.md)
 - [Embeddings and a k-means check for k = 50,000](point-instrument.md)
 - [From loopback to 800 workers](real-machines.md)
+- [Tests of replaced mechanisms](replaced-fault-tests.md)
 - [One converter for the formats without a decoder of their own](row-sources.md)
 - [1,000 workers on one machine](scale.md)
 - [A download was reported only if it replaced an original `_GENERATION`](second-download-unreported.md)

@@ -73,3 +73,19 @@ Each ran once. `machines` had one coordinator and six workers on loopback addres
 
 I expected the engine to stall under any preemption. It survived the losses on four and six workers, and stalled only when both holders of a block were lost before its repair.
 Nothing here has run on separate machines, or with k = 50,000. The largest centroid transfer had 9 MB, in three chunks.
+
+
+## The first complete runs of page-32
+
+One verified run of each job; [the manual](../docs/performance.md#the-present-runtimes) has the conditions. Mean thread-seconds of a worker with two threads, from the traces:
+
+| PageRank, 156.6 s | Seconds | k-means, 251.1 s | Seconds |
+|---|--:|---|--:|
+| Parse; collect; build | 27.4; 24.9; 22.1 | Maps | 335 |
+| Other import tasks, and index maps | 14.2 | Restoring stolen slices | 26 |
+| Sweeps; sparse tasks | 60.7; 11.0 | Updating the model | 13.5 |
+| Flushes | 23.0 | Reduces | 6 |
+| Opening units; publishing; residuals; moves | 10.5; 11.5; 7.6; 5.0 | | |
+
+PageRank took 26 rounds and 6 global rounds, moved 1,345 units and sent 45 GB. Most threads were idle from 47 to 63 s, at the end of the import, and the first sweep began 10 s after it.
+k-means used a third of the threads for its first 25 s, and waited for 23% of the time. Before the search multiplied the principal axes first, it had not ended after 330 s.
