@@ -47,9 +47,10 @@ The four cases at the default tolerance also ended before their slowdown after 1
 | `checkpointsAfterOneRoundThatOutlastsTheInterval` has tasks twice as long | It also passes with the original ones. |
 | Random exact-round faults skip a victim that shares a unit with an earlier one | The old victims were chosen for the same property. |
 | Two `OverlappingExportScenarioTest` cases slow a host | That fixes the order that the fault needs. Both also pass without it. |
+| `MembershipTest` waits 700 ms instead of 100 ms between two replacements | With 100 ms, seeds 52, 74, 81 and 148 of 150 hang. `StageHarness` never reports `NO_LIVE_HOLDER`, on which a real worker restarts the attempt, so it cannot end a copy of a block that has lost both holders. |
 | `WriteRetryScenarioTest` ignores the dataset's blocks | The grid copies them on purpose. The job's own blocks are checked as before. |
 | `refusesAJobThatCannotFitWithTheNumbers` has 10,000 bytes for 100, and `MemoryLimitTest` twice the k | With 100 bytes, the out-degree limit refuses first. The old k now fits. |
 | Tests of a late deletion, and of an export before all workers have reported | Both behaviours were removed because they could lose an output. The faults remain, and assert the new behaviour. |
 | `PartitionerTest`, `PartitionLimitsTest`, `IdDictionaryTest` | `OrderingTest`, `TaskSizeTest`, `PiecesTest` and the restored tests have their limits. The import's limit on distinct ids is gone. |
-| `InboxTest`, `VersionCodecTest`, `RoutesTest` | `ExactlyOnceTest`, `SectionCodecTest` and `OutboxTest` test their successors. Exchanged values no longer have a checksum of their own, and only a global round detects a wrong one. |
+| `InboxTest`, `VersionCodecTest`, `RoutesTest` | `ExactlyOnceTest`, `SectionCodecTest` and `OutboxTest` test their successors. Exchanged values no longer have a checksum of their own. |
 | `GatheredSystemTest`, the shuffle's `ExchangeTest`, `CancellableReaderTest`, the tests of the mixing history | The mechanisms are gone. A task now closes its own reader, in a try-with-resources statement. |
