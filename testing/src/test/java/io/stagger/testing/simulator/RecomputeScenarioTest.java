@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every holder of a block is gone, and the job computes the block again from its input. */
 class RecomputeScenarioTest extends ShortageScenario {
@@ -263,6 +264,45 @@ class RecomputeScenarioTest extends ShortageScenario {
 
       assertThat(exportResult(jobId, staged.getStagingLocation()).getFailure().getMessage())
           .contains("every read of a job has the same values");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Opening a lease counts as a read")
+  void aLeaseThatServedNoBlockPreventsNoRecomputation(@TempDir Path directory) {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    String jobId = submitJob(workload.createSpec());
+    awaitEnd(jobId);
+    List<WorkerSlot> holders = stopHolders(getRecord(jobId).getLastRound(), jobId, false);
+    long leaseId = client.call(service -> service.openResult(jobId, false)).getLeaseId();
+    client.call(service -> service.closeLease(leaseId, false));
+    holders.forEach(holder -> holder.replaceDisk(new SimulatedDisk()));
+    holders.forEach(WorkerSlot::startIfStopped);
+
+    assertExportCompletes(jobId, directory);
+  }
+
+  @Test
+  @ExpectedToFail("The recomputing job is refused, like a new job on an unavailable dataset")
+  void aResultIsRecomputedAlthoughItsDatasetIsLostToo(@TempDir Path directory) {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    importDataset(workload.createSpec());
+    String jobId = submitJob(createStoredSpec(workload));
+    awaitEnd(jobId);
+    for (WorkerSlot worker : cluster.listWorkers()) {
+      worker.losePower();
+      worker.replaceDisk(new SimulatedDisk());
+    }
+    cluster.listWorkers().forEach(WorkerSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(15));
+
+    assertExportCompletes(jobId, directory);
+  }
+
+  private void assertExportCompletes(String jobId, Path directory) {
+    try (StagedOutput staged = StagedOutput.create(directory.resolve("output").toString(), false)) {
+      assertThat(exportResult(jobId, staged.getStagingLocation()).getFailure().getMessage())
+          .isEmpty();
     }
   }
 
