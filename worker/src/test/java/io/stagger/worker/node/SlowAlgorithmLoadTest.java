@@ -18,7 +18,12 @@ import org.junit.jupiter.api.Test;
 class SlowAlgorithmLoadTest {
   private static final int HOLDER = 2;
 
-  private final StageHarness harness = new StageHarness(1, 3);
+  /** Of five slots, the even ones keep copies of an attachment. */
+  private static final List<Integer> COPY_HOLDERS = List.of(0, HOLDER, 4);
+
+  private static final int SENDER = 3;
+
+  private final StageHarness harness = new StageHarness(1, 5);
   private final List<Integer> receivers = new ArrayList<>();
   private int deliveredCount;
 
@@ -28,7 +33,7 @@ class SlowAlgorithmLoadTest {
     startAttempt();
     harness.getSimulator().runFor(Duration.ofMinutes(1));
 
-    assertThat(harness.takeReport(0).getUnreachableMembersList()).isEmpty();
+    assertThat(harness.takeReport(SENDER).getUnreachableMembersList()).isEmpty();
     assertThat(receivers).isEmpty();
     assertThat(deliveredCount).isZero();
 
@@ -42,11 +47,11 @@ class SlowAlgorithmLoadTest {
     harness.getProcess(1).pause();
     startAttempt();
     harness.getSimulator().runFor(Duration.ofSeconds(1));
-    harness.getProcess(HOLDER).pause();
+    COPY_HOLDERS.forEach(holder -> harness.getProcess(holder).pause());
     harness.getProcess(1).resume();
     harness.getSimulator().runFor(Duration.ofMinutes(1));
 
-    assertThat(harness.takeReport(0).getUnreachableMembersList())
+    assertThat(harness.takeReport(SENDER).getUnreachableMembersList())
         .containsExactly(harness.getWorker(1).getIncarnation());
   }
 
@@ -61,7 +66,7 @@ class SlowAlgorithmLoadTest {
             new Stage() {
               @Override
               public void start() {
-                if (context.getWorkerIndex() == 0) {
+                if (context.getWorkerIndex() == SENDER) {
                   context.send(
                       1,
                       Empty.getDefaultInstance(),
