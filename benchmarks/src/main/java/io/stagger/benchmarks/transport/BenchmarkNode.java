@@ -9,12 +9,12 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** An event loop and a network on a free loopback port. */
+/** An event loop, with {@code -DioThreads} I/O threads, and a network on a free loopback port. */
 record BenchmarkNode(NettyEventLoop eventLoop, NettyNetwork network) {
   /** Two nodes encrypt their link if they advertise different hosts. */
   static BenchmarkNode start(ClusterCredentials credentials, String advertisedHost)
       throws IOException {
-    var eventLoop = new NettyEventLoop("event-loop");
+    var eventLoop = new NettyEventLoop("event-loop", Integer.getInteger("ioThreads", 0));
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     return new BenchmarkNode(
         eventLoop, NettyNetwork.bind(eventLoop, credentials, address, advertisedHost, 0));

@@ -8,39 +8,52 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves frames over one authenticated socket, in both directions. */
+/**
+ * Moves frames over one authenticated socket, in both directions. The channel's thread takes frames
+ * from the {@link Link}, and passes received frames to the event loop through the {@link Inbox}.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** The largest socket read or write: a whole chunk of a block, unless the process is small. */
   static final int BUFFER_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 2048, 128 << 10, 1100 << 10);
 
-  /** Bounds the time for which one large message occupies the event loop. */
+  /** Bounds the time for which one large message occupies the channel's thread. */
   private static final int MAX_BUFFERS_PER_FLUSH = 8;
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   private final NettyEventLoop eventLoop;
+  private final Inbox inbox;
   private final Channel channel;
   private final Peer peer;
   private final Network.Receiver receiver;
   private final FrameReader reader = new FrameReader();
-  private Link link;
+  private final AtomicBoolean flushScheduled = new AtomicBoolean();
+
+  /** Null until the event loop has attached this connection. */
+  private volatile @Nullable Link link;
+
   private @Nullable OutgoingFrame partialFrame;
-  private boolean flushScheduled;
 
   Connection(
-      NettyEventLoop eventLoop, Channel channel, Peer peer, Link link, Network.Receiver receiver) {
+      NettyEventLoop eventLoop,
+      Inbox inbox,
+      Channel channel,
+      Peer peer,
+      Network.Receiver receiver) {
     super(ByteBuf.class);
     this.eventLoop = eventLoop;
     this.channel = channel;
     this.peer = peer;
-    this.link = link;
+    this.inbox = inbox;
     this.receiver = receiver;
   }
 
@@ -54,9 +67,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Flushes after the current action, so that all of its messages share one system call. */
   void scheduleFlush() {
-    if (!flushScheduled) {
-      flushScheduled = true;
-      eventLoop.execute(this::flushFrames);
+    if (flushScheduled.compareAndSet(false, true)) {
+      eventLoop.execute(this::requestFlush);
     }
   }
 
@@ -64,11 +76,24 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     channel.close();
   }
 
+  private void requestFlush() {
+    if (channel.eventLoop().inEventLoop()) {
+      flushFrames();
+    } else {
+      eventLoop.executeOn(channel, this::flushFrames);
+    }
+  }
+
   private void flushFrames() {
-    flushScheduled = false;
+    flushScheduled.set(false);
+    Link link = this.link;
+    if (link == null) {
+      return;
+    }
     for (int i = 0; i < MAX_BUFFERS_PER_FLUSH; i++) {
       long pendingBytes =
-          link.getQueuedBytes(this) + (partialFrame == null ? 0 : partialFrame.getRemainingBytes());
+          link.getSendableBytes(this)
+              + (partialFrame == null ? 0 : partialFrame.getRemainingBytes());
       if (pendingBytes == 0 || !channel.isWritable()) {
         return;
       }
@@ -81,35 +106,41 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       channel.writeAndFlush(output, channel.voidPromise());
     }
     // Netty would run a queued task at once. A timer runs after the sockets have been polled.
-    flushScheduled = true;
-    eventLoop.schedule(Duration.ZERO, this::flushFrames);
+    if (flushScheduled.compareAndSet(false, true)) {
+      channel
+          .eventLoop()
+          .schedule(() -> eventLoop.runGuarded(this::flushFrames), 0, TimeUnit.NANOSECONDS);
+    }
   }
 
   @Override
   @SuppressWarnings("ByteBufferBackingArray") // FrameReader allocates an array for each header.
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
     while (reader.readFrame(input) instanceof FrameReader.Frame(var header, var payload)) {
-      eventLoop.runGuarded(() -> receiver.onMessage(peer, header.array(), payload));
+      inbox.addEvent(
+          header.remaining() + payload.remaining(),
+          () -> receiver.onMessage(peer, header.array(), payload));
     }
+    inbox.pauseIfFull(channel);
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (channel.isWritable()) {
-      scheduleFlush();
+    if (channel.isWritable() && flushScheduled.compareAndSet(false, true)) {
+      eventLoop.executeOn(channel, this::flushFrames);
     }
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
-      close();
+      channel.close();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    eventLoop.runGuarded(() -> link.handleClose(this));
+    inbox.addEvent(0, () -> Objects.requireNonNull(link).handleClose(this));
   }
 
   @Override
@@ -119,9 +150,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     } else {
       LOG.warn("Closing the connection to {}: {}", peer, cause.toString());
     }
-    close();
+    channel.close();
     if (cause instanceof OutOfMemoryError error) {
-      eventLoop.reportFailedAllocation(error);
+      inbox.addEvent(0, () -> eventLoop.reportFailedAllocation(error));
     } else if (cause instanceof Error error) {
       eventLoop.runGuarded(() -> {
         throw error;

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The send queue for one service at one address. A link is connected or connecting; when an attempt
  * to connect fails, the link and its queue are dropped, and the next message creates a new link.
+ *
+ * <p>The event loop calls every method but {@link #getSendableBytes} and {@link #pollFrame}, which
+ * run on the connection's thread. The monitor guards the queue and the choice of the connection.
  */
 final class Link {
   private static final long MAX_QUEUED_BYTES = 256 << 20;
@@ -52,7 +55,7 @@ final class Link {
     this.owner = owner;
   }
 
-  void sendFrame(OutgoingFrame frame) {
+  synchronized void sendFrame(OutgoingFrame frame) {
     if (connection != null && !isAddressedTo(frame, connection.getPeer())) {
       if (absentIncarnations.contains(frame.getTargetIncarnation())) {
         return;
@@ -78,11 +81,15 @@ final class Link {
     return connection != null && connection.getPeer().incarnation() == peer.incarnation();
   }
 
-  long getQueuedBytes(Connection caller) {
+  synchronized long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  synchronized long getSendableBytes(Connection caller) {
     return caller.equals(connection) ? queuedBytes : 0;
   }
 
-  @Nullable OutgoingFrame pollFrame(Connection caller) {
+  synchronized @Nullable OutgoingFrame pollFrame(Connection caller) {
     OutgoingFrame frame = caller.equals(connection) ? queue.poll() : null;
     if (frame != null) {
       queuedBytes -= frame.getRemainingBytes();
@@ -96,10 +103,9 @@ final class Link {
   }
 
   /** Moves the current connection, and the frames for its incarnation, to {@code target}. */
-  void transferConnection(Link target) {
+  synchronized void transferConnection(Link target) {
     Connection transferred = Objects.requireNonNull(connection);
     connection = null;
-    transferred.setLink(target);
     target.handleOpen(transferred, /* isOutbound= */ false);
     long incarnation = transferred.getPeer().incarnation();
     for (OutgoingFrame frame : queue) {
@@ -115,7 +121,7 @@ final class Link {
    * Sends over {@code opened} from now on, because the peer may have abandoned an older connection
    * during a network cut. The older one still receives until it closes.
    */
-  void handleOpen(Connection opened, boolean isOutbound) {
+  synchronized void handleOpen(Connection opened, boolean isOutbound) {
     Peer peer = opened.getPeer();
     if (lastPeer != null && lastPeer.incarnation() != peer.incarnation()) {
       absentIncarnations.clear();
@@ -135,12 +141,13 @@ final class Link {
       unreportedExits.clear();
     }
     connecting &= !isOutbound;
+    opened.setLink(this);
     connection = opened;
     lastPeer = peer;
     opened.scheduleFlush();
   }
 
-  void handleClose(Connection closed) {
+  synchronized void handleClose(Connection closed) {
     if (closed.equals(connection)) {
       connection = null;
       if (key.service() == Service.CONTROL || !queue.isEmpty() || connecting) {

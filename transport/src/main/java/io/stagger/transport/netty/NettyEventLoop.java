@@ -1,5 +1,6 @@
 package io.stagger.transport.netty;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -11,16 +12,22 @@ import io.stagger.transport.runtime.Cancellable;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.transport.runtime.FatalErrors;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** One thread for both the sockets and the protocol classes, so a message needs no thread hop. */
+/**
+ * The thread of the protocol classes, and the I/O threads that serve its data connections. Without
+ * I/O threads the one thread serves every socket, so a message needs no thread hop.
+ */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private final EventLoopGroup group;
+  private final EventLoopGroup ioGroup;
   private final EventExecutor executor;
   private final Consumer<Throwable> onUncaughtException;
   private Consumer<? super OutOfMemoryError> onFailedAllocation;
@@ -30,28 +37,49 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * Creates a loop on which an uncaught exception halts the process: the protocol state may be
    * inconsistent, and the cluster tolerates a crash.
    */
-  public NettyEventLoop(String threadName) {
-    this(threadName, FatalErrors::haltProcess);
+  public NettyEventLoop(String threadName, int ioThreadCount) {
+    this(threadName, ioThreadCount, FatalErrors::haltProcess);
     FatalErrors.prepareHalt();
   }
 
+  public NettyEventLoop(String threadName) {
+    this(threadName, 0);
+  }
+
   public NettyEventLoop(String threadName, Consumer<Throwable> onUncaughtException) {
+    this(threadName, 0, onUncaughtException);
+  }
+
+  NettyEventLoop(String threadName, int ioThreadCount, Consumer<Throwable> onUncaughtException) {
     this.onUncaughtException = onUncaughtException;
     onFailedAllocation = onUncaughtException;
-    ThreadFactory threads = new DefaultThreadFactory(threadName, true);
-    group =
-        new MultiThreadIoEventLoopGroup(
-            1,
-            (ThreadFactory) loop -> threads.newThread(() -> runLoop(loop)),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group = createGroup(threadName, 1);
+    ioGroup = ioThreadCount == 0 ? group : createGroup("network", ioThreadCount);
     executor = group.next();
+  }
+
+  private EventLoopGroup createGroup(String threadName, int threadCount) {
+    ThreadFactory threads = new DefaultThreadFactory(threadName, true);
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        (ThreadFactory) loop -> threads.newThread(() -> runLoop(loop)),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** Queues {@code action}, or drops it once the loop is closed. */
   @Override
   public void execute(Runnable action) {
+    executeGuarded(executor, action);
+  }
+
+  /** As {@link #execute}, but on the thread that serves {@code channel}. */
+  void executeOn(Channel channel, Runnable action) {
+    executeGuarded(channel.eventLoop(), action);
+  }
+
+  private void executeGuarded(Executor target, Runnable action) {
     try {
-      executor.execute(() -> runGuarded(action));
+      target.execute(() -> runGuarded(action));
     } catch (RejectedExecutionException e) {
       if (!closed) {
         throw e;
@@ -76,13 +104,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return () -> timer.cancel(false);
   }
 
-  /** Drops the pending actions, closes the sockets of the loop and stops its thread. */
+  /** Drops the pending actions, closes the sockets of the loop and stops its threads. */
   @Override
   public void close() {
     closed = true;
-    var termination = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-    if (!executor.inEventLoop()) {
-      termination.awaitUninterruptibly(5, TimeUnit.SECONDS);
+    // The listening socket closes first, so that no channel is passed to a stopped I/O thread.
+    for (EventLoopGroup threads : List.of(group, ioGroup)) {
+      var termination = threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+      if (!isCurrentThread()) {
+        termination.awaitUninterruptibly(5, TimeUnit.SECONDS);
+      }
     }
   }
 
@@ -96,11 +127,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   void reportFailedAllocation(OutOfMemoryError error) {
-    runGuarded(() -> onFailedAllocation.accept(error));
+    onFailedAllocation.accept(error);
   }
 
   EventLoopGroup getGroup() {
     return group;
+  }
+
+  EventLoopGroup getIoGroup() {
+    return ioGroup;
+  }
+
+  boolean isCurrentThread() {
+    return executor.inEventLoop();
   }
 
   /** Runs {@code action} now. Netty would only log an exception that escaped from it. */

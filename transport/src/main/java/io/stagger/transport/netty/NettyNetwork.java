@@ -45,6 +45,7 @@ public final class NettyNetwork implements Network {
   private record PeerService(Peer peer, Service service) {}
 
   private final NettyEventLoop eventLoop;
+  private final Inbox inbox;
   private final KeepAliveSchedule keepAlives;
   private final SessionFactory sessionFactory;
   private final Channel listener;
@@ -62,7 +63,7 @@ public final class NettyNetwork implements Network {
   private long nextWarningNanos;
 
   /** Each job uses other peers, so connections that never closed would grow to a full mesh. */
-  private Duration idleTimeout = Duration.ofSeconds(60);
+  private volatile Duration idleTimeout = Duration.ofSeconds(60);
 
   /** A live peer behind a firewall reopens its control connection within this time. */
   private Duration reconnectTimeout = Duration.ofMillis(200);
@@ -75,6 +76,7 @@ public final class NettyNetwork implements Network {
       int advertisedPort)
       throws IOException {
     this.eventLoop = eventLoop;
+    inbox = new Inbox(eventLoop);
     keepAlives = new KeepAliveSchedule(eventLoop, this::sendKeepAlive);
     nextWarningNanos = eventLoop.nanoTime();
     sessionFactory = new SessionFactory(eventLoop, credentials);
@@ -112,6 +114,10 @@ public final class NettyNetwork implements Network {
 
   int getLinkCount() {
     return links.size();
+  }
+
+  long getQueuedBytes() {
+    return links.values().stream().mapToLong(Link::getQueuedBytes).sum();
   }
 
   private int getBoundPort() {
@@ -159,15 +165,15 @@ public final class NettyNetwork implements Network {
     sessionFactory.openSession(
         new Link.Key(peer.host(), peer.port(), Service.STAGE),
         localPeer,
-        handshake ->
-            eventLoop.runGuarded(() -> {
-              Session session = handshake.getNow();
-              if (session != null) {
-                session.channel().close();
-              }
-              onResult.accept(
-                  session != null && session.peer().incarnation() == peer.incarnation());
-            }));
+        handshake -> {
+          Session session = handshake.getNow();
+          if (session != null) {
+            session.channel().close();
+          }
+          boolean isAccepted =
+              session != null && session.peer().incarnation() == peer.incarnation();
+          inbox.addEvent(0, () -> onResult.accept(isAccepted));
+        });
   }
 
   private void sendKeepAlive(Link.Key key) {
@@ -188,22 +194,15 @@ public final class NettyNetwork implements Network {
                 Session session = handshake.getNow();
                 Peer peer = session.peer();
                 var key = new Link.Key(peer.host(), peer.port(), session.service());
-                attachSession(key, session, /* isOutbound= */ false);
+                startConnection(key, session, /* isOutbound= */ false);
               } else {
-                logHandshakeFailure(channel, handshake.cause());
+                inbox.addEvent(0, () -> logHandshakeFailure(channel, handshake.cause()));
               }
             }));
   }
 
-  private void attachSession(Link.Key key, Session session, boolean isOutbound) {
-    Link link = getLink(key);
-    displacedLinks.remove(new PeerService(session.peer(), key.service()));
-    Peer previous = link.findConnectedPeer();
-    if (previous != null && previous.incarnation() != session.peer().incarnation()) {
-      var displaced = new Link(key, new DisplacedLinkOwner());
-      link.transferConnection(displaced);
-      displacedLinks.put(new PeerService(previous, key.service()), displaced);
-    }
+  /** Runs on the channel's thread. The inbox attaches the connection before its first message. */
+  private void startConnection(Link.Key key, Session session, boolean isOutbound) {
     Receiver dispatcher =
         (sender, header, payload) -> {
           Receiver receiver = receivers.get(key.service());
@@ -211,7 +210,8 @@ public final class NettyNetwork implements Network {
             receiver.onMessage(sender, header, payload);
           }
         };
-    var connection = new Connection(eventLoop, session.channel(), session.peer(), link, dispatcher);
+    var connection =
+        new Connection(eventLoop, inbox, session.channel(), session.peer(), dispatcher);
     if (key.service() != Service.CONTROL) {
       session
           .channel()
@@ -219,7 +219,25 @@ public final class NettyNetwork implements Network {
           .addLast(new IdleStateHandler(0, 0, idleTimeout.toNanos(), TimeUnit.NANOSECONDS));
     }
     session.channel().pipeline().addLast(connection);
+    inbox.addEvent(0, () -> attachConnection(key, connection, isOutbound));
+  }
+
+  private void attachConnection(Link.Key key, Connection connection, boolean isOutbound) {
+    Link link = getLink(key);
+    Peer peer = connection.getPeer();
+    displacedLinks.remove(new PeerService(peer, key.service()));
+    Peer previous = link.findConnectedPeer();
+    if (previous != null && previous.incarnation() != peer.incarnation()) {
+      var displaced = new Link(key, new DisplacedLinkOwner());
+      link.transferConnection(displaced);
+      displacedLinks.put(new PeerService(previous, key.service()), displaced);
+    }
     link.handleOpen(connection, isOutbound);
+  }
+
+  private void handleConnectFailure(Link.Key key, Throwable cause) {
+    logHandshakeFailure(key, cause);
+    getLink(key).handleConnectFailure(SessionFactory.isRefusal(cause));
   }
 
   /** Warns of a likely misconfiguration, at a limited rate. An unreachable peer is routine. */
@@ -255,11 +273,9 @@ public final class NettyNetwork implements Network {
           handshake ->
               eventLoop.runGuarded(() -> {
                 if (handshake.isSuccess()) {
-                  Session session = handshake.getNow();
-                  attachSession(key, session, /* isOutbound= */ true);
+                  startConnection(key, handshake.getNow(), /* isOutbound= */ true);
                 } else {
-                  logHandshakeFailure(key, handshake.cause());
-                  getLink(key).handleConnectFailure(SessionFactory.isRefusal(handshake.cause()));
+                  inbox.addEvent(0, () -> handleConnectFailure(key, handshake.cause()));
                 }
               }));
     }

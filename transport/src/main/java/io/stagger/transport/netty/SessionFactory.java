@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -25,6 +26,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.FutureListener;
 import io.netty.util.concurrent.Promise;
 import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
 import io.stagger.transport.netty.HandshakeHandler.Session;
 import io.stagger.transport.security.ClusterCredentials;
 import java.io.IOException;
@@ -33,7 +35,10 @@ import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 
-/** Opens and accepts sockets, and authenticates them with mutual TLS. */
+/**
+ * Opens and accepts sockets, and authenticates them with mutual TLS. A session's listener runs on
+ * the thread of its channel.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty's addListener returns its receiver.
 final class SessionFactory {
   /** Covers TCP's first SYN retransmission. A new attempt is faster than its later backoff. */
@@ -64,7 +69,7 @@ final class SessionFactory {
       throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(eventLoop.getGroup())
+            .group(eventLoop.getGroup(), eventLoop.getIoGroup())
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
@@ -80,17 +85,20 @@ final class SessionFactory {
   }
 
   void acceptSession(SocketChannel channel, Peer localPeer, FutureListener<Session> listener) {
-    addHandshake(
-        channel, serverContext, new HandshakeHandler(localPeer, null, createPromise(listener)));
+    Promise<Session> result = channel.eventLoop().<Session>newPromise().addListener(listener);
+    addHandshake(channel, serverContext, new HandshakeHandler(localPeer, null, result));
   }
 
   void openSession(Link.Key key, Peer localPeer, FutureListener<Session> listener) {
-    Promise<Session> result = createPromise(listener);
+    // Heartbeats stay on the event loop, where they wait for no bulk data.
+    EventLoop thread =
+        (key.service() == Service.CONTROL ? eventLoop.getGroup() : eventLoop.getIoGroup()).next();
+    Promise<Session> result = thread.<Session>newPromise().addListener(listener);
     var handshake = new HandshakeHandler(localPeer, key.service(), result);
     Runnable connect =
         () ->
             new Bootstrap()
-                .group(eventLoop.getGroup())
+                .group(thread)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
@@ -121,10 +129,6 @@ final class SessionFactory {
         && (!Epoll.isAvailable()
             || String.valueOf(cause.getMessage())
                 .contains("error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")"));
-  }
-
-  private Promise<Session> createPromise(FutureListener<Session> listener) {
-    return eventLoop.getGroup().next().<Session>newPromise().addListener(listener);
   }
 
   private static SslContext buildContext(SslContextBuilder builder, ClusterCredentials credentials)

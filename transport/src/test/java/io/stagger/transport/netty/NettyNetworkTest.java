@@ -36,9 +36,15 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(ints = {0, 2})
 class NettyNetworkTest {
   private static ClusterCredentials credentials;
+  @Parameter int ioThreadCount;
   private TestNode sender;
   private TestNode receiver;
 
@@ -49,8 +55,8 @@ class NettyNetworkTest {
 
   @BeforeEach
   void startNodes() throws IOException {
-    sender = new TestNode(credentials, 0);
-    receiver = new TestNode(credentials, 0);
+    sender = new TestNode(credentials, ioThreadCount);
+    receiver = new TestNode(credentials, ioThreadCount);
   }
 
   @AfterEach
@@ -141,7 +147,7 @@ class NettyNetworkTest {
   void deliversToBothProcessesThatAdvertiseOneAddress() throws Exception {
     receiver.sendMessage(sender.peer, 1);
     sender.takeMessage();
-    try (var replaced = new TestNode(credentials, 0, receiver.peer.port())) {
+    try (var replaced = new TestNode(credentials, ioThreadCount, receiver.peer.port())) {
       replaced.sendMessage(sender.peer, 2);
       sender.takeMessage();
 
@@ -158,7 +164,7 @@ class NettyNetworkTest {
 
   @Test
   void probeSucceedsOnlyForTheProcessThatListensAtTheAddress() throws Exception {
-    try (var replaced = new TestNode(credentials, 0, receiver.peer.port())) {
+    try (var replaced = new TestNode(credentials, ioThreadCount, receiver.peer.port())) {
       replaced.sendMessage(sender.peer, Service.STAGE, 1, ByteBuffer.allocate(0));
       sender.takeMessage();
 
@@ -214,6 +220,32 @@ class NettyNetworkTest {
   }
 
   @Test
+  void blockedEventLoopStopsReadingAndThenReceivesEveryMessageInOrder() throws Exception {
+    sender.sendMessage(receiver.peer, Service.STAGE, 0, ByteBuffer.allocate(0));
+    receiver.takeMessage();
+    var release = new CompletableFuture<Void>();
+    receiver.eventLoop.execute(release::join);
+    int messageCount = 120;
+    ByteBuffer payload = ByteBuffer.allocate(1 << 20);
+    for (int tag = 0; tag < messageCount; tag++) {
+      sender.sendMessage(receiver.peer, Service.STAGE, tag, payload);
+    }
+    try {
+      // The inbox and the socket buffers hold far less than half of the messages.
+      await()
+          .during(Duration.ofMillis(500))
+          .until(() ->
+              sender.eventLoop.getGroup().submit(sender.network::getQueuedBytes).get()
+                  > (long) payload.remaining() * messageCount / 2);
+    } finally {
+      release.complete(null);
+    }
+    for (int tag = 0; tag < messageCount; tag++) {
+      assertThat(receiver.takeMessage().header()).containsExactly(tag);
+    }
+  }
+
+  @Test
   void closesIdleDataConnectionOnBothSidesAndReopensItOnUse() throws Exception {
     sender.eventLoop.execute(() -> sender.network.setIdleTimeout(Duration.ofMillis(200)));
     sender.sendMessage(receiver.peer, 0);
@@ -254,7 +286,7 @@ class NettyNetworkTest {
     try (var refusingPort = new Socket()) {
       refusingPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       try (var proxy = new RecordingProxy(receiver.peer.port(), Long.MAX_VALUE);
-          var firewalled = new TestNode(credentials, 0, refusingPort.getLocalPort())) {
+          var firewalled = new TestNode(credentials, ioThreadCount, refusingPort.getLocalPort())) {
         var target = new Peer("127.0.0.1", proxy.getPort(), Peer.ANY_INCARNATION);
         receiver.eventLoop.execute(
             () -> receiver.network.setReconnectTimeout(Duration.ofSeconds(2)));

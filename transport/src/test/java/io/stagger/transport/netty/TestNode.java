@@ -20,16 +20,18 @@ final class TestNode implements AutoCloseable {
   final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
   final BlockingQueue<Peer> exitedPeers = new LinkedBlockingQueue<>();
   final BlockingQueue<Throwable> uncaughtExceptions = new LinkedBlockingQueue<>();
-  final NettyEventLoop eventLoop = new NettyEventLoop("test-loop", uncaughtExceptions::add);
+  final NettyEventLoop eventLoop;
   final NettyNetwork network;
   final Peer peer;
 
-  TestNode(ClusterCredentials credentials, int port) throws IOException {
-    this(credentials, port, 0);
+  TestNode(ClusterCredentials credentials, int ioThreadCount) throws IOException {
+    this(credentials, ioThreadCount, 0);
   }
 
-  TestNode(ClusterCredentials credentials, int port, int advertisedPort) throws IOException {
-    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  TestNode(ClusterCredentials credentials, int ioThreadCount, int advertisedPort)
+      throws IOException {
+    eventLoop = new NettyEventLoop("test-loop", ioThreadCount, uncaughtExceptions::add);
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     network = NettyNetwork.bind(eventLoop, credentials, address, "127.0.0.1", advertisedPort);
     peer = network.getLocalPeer();
     eventLoop.execute(() -> {

@@ -15,13 +15,19 @@ record WorkerThreads(
   private static final int DISK_THREAD_COUNT = 12;
 
   private static final int MIN_BLOCKING_THREAD_COUNT = 4;
+  private static final int COMPUTE_THREADS_PER_NETWORK_THREAD = 4;
 
   /** Small workers get fewer threads: 1,000 must fit in Linux's default 32,768 process ids. */
   private static final long MEMORY_BYTES_PER_IO_THREAD = 20 << 20;
 
   /** Returns new threads, which end when the worker closes. */
   static WorkerThreads createDedicated(WorkerConfig config) {
-    var eventLoop = new NettyEventLoop("event-loop");
+    // On one core, a network thread would only add a context switch to each message.
+    int networkThreadCount =
+        config.threadCount() == 1
+            ? 0
+            : Math.ceilDiv(config.threadCount(), COMPUTE_THREADS_PER_NETWORK_THREAD);
+    var eventLoop = new NettyEventLoop("event-loop", networkThreadCount);
     var computePool = new ThreadTaskPool("compute", config.threadCount(), eventLoop);
     int ioThreadLimit =
         Math.clamp(config.memoryBytes() / MEMORY_BYTES_PER_IO_THREAD, 2, Integer.MAX_VALUE);
