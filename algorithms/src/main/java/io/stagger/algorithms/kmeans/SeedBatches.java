@@ -3,7 +3,6 @@ package io.stagger.algorithms.kmeans;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.search.SeedSearch;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Full batches of seeds that one interval has accepted; see {@link SeedProgress}. Thread-safe. */
@@ -21,14 +20,12 @@ final class SeedBatches {
 
   /** Lowers each of {@code distances} to the squared distance of that point to these seeds. */
   void lowerDistances(PointRows points, double[] distances, JobContext context) {
-    SeedSearch.Chunk chunk = getSearch(context).createChunk(points);
-    Arrays.setAll(distances, row -> Math.min(distances[row], chunk.computeMinDistance(row)));
+    getSearch(context).lowerDistances(points, distances);
   }
 
   private synchronized SeedSearch getSearch(JobContext context) {
     if (search == null) {
-      search = new SeedSearch(context.createSearchContext(seeds.getCount()));
-      search.addSeeds(seeds);
+      search = SeedSearch.wrapBatches(context.createSearchContext(seeds.getCount()), seeds);
     }
     return search;
   }

@@ -8,7 +8,8 @@ import java.nio.ByteOrder;
  *
  * @param row its index among the rows that the rounds use
  * @param weight its positive squared distance to the nearest seed of the earlier horizons
- * @param distance its squared distance to the {@link SeedProgress#batches}, or infinity
+ * @param distance the least of its weight and its squared distance to the {@link
+ *     SeedProgress#batches}
  * @param values its stored coordinates, in float16 if that is exact and shorter, or else float32
  */
 record SeedCandidate(long row, double weight, double distance, ByteBuffer values) {

@@ -3,6 +3,7 @@ package io.stagger.algorithms.kmeans;
 import io.stagger.algorithms.kmeans.SeedProgress.Rejection;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.search.SeedSearch;
+import io.stagger.algorithms.kmeans.search.SeedWindow;
 import io.stagger.api.exact.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,12 +14,10 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /**
- * Replays the events of one interval of {@link SeedProgress}, a <em>window</em> of them at a time.
- * All threads compare a window's points with the seeds of the earlier windows. One thread then
- * decides its events in order.
+ * Replays the events of one interval of {@link SeedProgress}. All threads prepare a {@link
+ * SeedWindow} of them, and one thread then decides its events in order.
  */
 final class SeedReplay {
-  private static final int WINDOW_SIZE = 16 * SeedSearch.CHUNK_SIZE;
 
   private static final Comparator<Event> BY_TIME =
       Comparator.comparingDouble(Event::time).thenComparingLong(event -> event.candidate().row());
@@ -36,7 +35,12 @@ final class SeedReplay {
       double weight,
       int rejectionCount,
       SeedCandidate candidate,
-      SplittableRandom random) {}
+      SplittableRandom random) {
+    /** Returns the weight without the seeds of this interval. */
+    double getMaxWeight() {
+      return Math.min(weight, candidate.distance());
+    }
+  }
 
   /** {@code index} is that of the event's point in the window. */
   private record WindowEvent(Event event, int index) {}
@@ -52,11 +56,12 @@ final class SeedReplay {
     rejections = new TreeMap<>(progress.rejections());
     int remainingCount =
         context.settings.clusterCount() - previousCount - progress.countBatchSeeds();
+    int capacity =
+        Math.clamp(progress.tail().getCount() + (long) candidateCount, 1, remainingCount);
     seeds =
         new SeedSearch(
-            context.createSearchContext(
-                Math.clamp(progress.tail().getCount() + (long) candidateCount, 1, remainingCount)));
-    seeds.addSeeds(progress.tail());
+            context.createSearchContext(Math.max(capacity, SeedWindow.MAX_ROW_COUNT)), capacity);
+    seeds.addSeeds(progress.tail().getValues(), 0, progress.tail().getCount());
   }
 
   /**
@@ -122,26 +127,21 @@ final class SeedReplay {
     List<Event> window = new ArrayList<>();
     PriorityQueue<WindowEvent> events =
         new PriorityQueue<>(Comparator.comparing(WindowEvent::event, BY_TIME));
-    while (window.size() < WINDOW_SIZE && !laterEvents.isEmpty()) {
+    int pointCount = SeedWindow.choosePointCount(seeds);
+    while (window.size() < pointCount && !laterEvents.isEmpty()) {
       events.add(new WindowEvent(laterEvents.element(), window.size()));
       window.add(laterEvents.remove());
     }
     double windowEndTime = laterEvents.isEmpty() ? horizon : laterEvents.element().time();
-    var chunks = new SeedSearch.Chunk[Math.ceilDiv(window.size(), SeedSearch.CHUNK_SIZE)];
-    loop.forEachIndex(
-        chunks.length, chunk -> chunks[chunk] = seeds.createChunk(decodeChunk(window, chunk)));
+    double[] limits = window.stream().mapToDouble(Event::getMaxWeight).toArray();
+    SeedWindow points = new SeedWindow(seeds, limits, chunk -> decodeChunk(window, chunk), loop);
     while (!seeds.isFull() && !events.isEmpty()) {
       int index = events.element().index();
       Event event = events.remove().event();
-      SeedSearch.Chunk chunk = chunks[index / SeedSearch.CHUNK_SIZE];
-      int row = index % SeedSearch.CHUNK_SIZE;
-      double weight =
-          Math.min(
-              event.weight(),
-              Math.min(event.candidate().distance(), chunk.computeMinDistance(row)));
+      double weight = Math.min(event.getMaxWeight(), points.computeMinDistance(index));
       SplittableRandom random = event.random();
       if (random.nextDouble() * event.weight() < weight) {
-        chunk.addSeed(row);
+        points.addSeed(index);
         continue;
       }
       double nextTime = event.time() + random.nextExponential() / weight;

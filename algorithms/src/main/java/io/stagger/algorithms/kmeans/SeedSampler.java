@@ -7,6 +7,7 @@ import io.stagger.algorithms.kmeans.search.SeedSearch;
 import io.stagger.api.exact.RowTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** One partition's side of the seeding that {@link SeedSelector} describes. */
@@ -55,7 +56,10 @@ final class SeedSampler {
           Arrays.copyOfRange(rows, from, Math.min(rows.length, from + SeedSearch.CHUNK_SIZE));
       double[] distances = computeDistances(chunk, model.progress().batches());
       for (int index = 0; index < chunk.length; index++) {
-        addCandidate(chunk[index], weights[chunk[index]], distances[index]);
+        if (model.progress().rejections().containsKey(firstRow + chunk[index])
+            || !isRejectedUntilHorizon(chunk[index], distances[index], horizon)) {
+          addCandidate(chunk[index], weights[chunk[index]], distances[index]);
+        }
       }
     }
   }
@@ -83,9 +87,22 @@ final class SeedSampler {
     return rows.build().toArray();
   }
 
+  /**
+   * Returns whether {@link SeedReplay} would reject the first event of {@code row} at any weight up
+   * to {@code maxWeight}, and its second event would be beyond {@code horizon}.
+   */
+  private boolean isRejectedUntilHorizon(int row, double maxWeight, double horizon) {
+    SplittableRandom random =
+        SeedSelector.createRandom(
+            SeedSelector.computeRoundSeed(context, seedCount), firstRow + row);
+    double time = random.nextExponential() / weights[row];
+    return random.nextDouble() * weights[row] >= maxWeight
+        && time + random.nextExponential() / maxWeight >= horizon;
+  }
+
   private double[] computeDistances(int[] rows, List<SeedBatches> batches) {
     double[] distances = new double[rows.length];
-    Arrays.fill(distances, Double.POSITIVE_INFINITY);
+    Arrays.setAll(distances, index -> weights[rows[index]]);
     if (!batches.isEmpty()) {
       int dimensionCount = points.getDimensionCount();
       float[] values = new float[rows.length * dimensionCount];

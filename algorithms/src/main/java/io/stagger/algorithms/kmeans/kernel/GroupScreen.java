@@ -122,6 +122,35 @@ public final class GroupScreen {
     screenSelected(centroids, fromCentroid / LANES, toVector, toCentroid - fromCentroid);
   }
 
+  /**
+   * Sets the thresholds so that they exclude only centroids beyond the scaled squared distances
+   * {@code limits}, by more than twice the error of a float32 distance. Further columns get none.
+   */
+  public void limitThresholds(EncodedCentroids centroids, float[] limits) {
+    float margin = 4 * centroids.roundingMargin;
+    for (int row = 0; row < panels.length * WIDTH; row++) {
+      Panel panel = panels[row / WIDTH];
+      float norm = panel.norms[row % WIDTH];
+      float limit = row < limits.length ? limits[row] : 0;
+      batches[row / WIDTH].thresholds[row % WIDTH] =
+          limit + margin * (limit + norm * norm) - panel.squaredNorms[row % WIDTH];
+    }
+  }
+
+  /** Makes each centroid within {@code limits} a candidate, not only the nearest ones. */
+  public void screenWithinLimits(EncodedCentroids centroids, float[] limits) {
+    limitThresholds(centroids, limits);
+    float[] thresholds = new float[panels.length * WIDTH];
+    copyThresholds(thresholds, 0);
+    // One product chooses all of its candidates before they lower a threshold.
+    for (int first = 0; first < centroids.capacity; first += Panel.MAX_WIDTH) {
+      screenRange(centroids, first, Math.min(centroids.capacity, first + Panel.MAX_WIDTH));
+      for (int index = 0; index < panels.length; index++) {
+        System.arraycopy(thresholds, index * WIDTH, batches[index].thresholds, 0, WIDTH);
+      }
+    }
+  }
+
   /** Returns the number of bounds that fail, apart from those of the labels. */
   public int countFailures(EncodedCentroids centroids, NetDrifts netDrifts, GroupBounds bounds) {
     return findFailures(centroids, netDrifts, bounds, GroupBounds.NO_SLOT);

@@ -72,6 +72,17 @@ public final class ScoreBatch {
     return VectorScores.matchCandidates(this, columns);
   }
 
+  /** Copies the candidates of {@code column} to {@code target}, in order. Returns their count. */
+  public int listCandidates(int column, int[] target) {
+    int count = 0;
+    for (int index = 0; index < candidateCount; index++) {
+      if ((candidateMasks[index] >>> column & 1) != 0) {
+        target[count++] = candidates[index];
+      }
+    }
+    return count;
+  }
+
   /** Keeps the candidates of {@code columns}, with intervals that are a hundred times narrower. */
   private void refineCandidates(
       Panel panel, Panel remainder, EncodedCentroids centroids, int columns) {

@@ -5,47 +5,50 @@ import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.centroids.Metric;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
-import io.stagger.algorithms.kmeans.kernel.DistanceEstimator;
 import io.stagger.algorithms.kmeans.kernel.EncodedCentroids;
 import io.stagger.algorithms.kmeans.kernel.GroupScreen;
 import io.stagger.algorithms.kmeans.kernel.Panel;
 import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
+import io.stagger.api.exact.ParallelLoop;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * A growing list of seeds, and the distance of a point to the nearest one.
- *
- * <p>That distance decides which seeds a job gets, so its definition is fixed. It is the least
- * <em>portable distance</em> to the seeds after the last full batch of 256, and to the seed that
- * the float64 rule selects in each full batch. Threads may search different chunks at once, but not
- * while one adds a seed.
+ * A growing list of seeds, and the {@link SeedDistance} of points to its full batches. Threads may
+ * search different chunks at once, but not while one adds or encodes seeds.
  */
 public final class SeedSearch {
   public static final int CHUNK_SIZE = GroupScreen.MAX_GROUP_ROW_COUNT;
 
   public static final int BATCH_SIZE = 256;
 
-  /** A smaller scaled distance may have lost its terms to underflow, beside one huge coordinate. */
-  private static final float MIN_PRECISE_DISTANCE = 0x1p-100f;
-
-  private final SearchContext context;
-  private final DistanceEstimator estimator;
+  final SearchContext context;
+  final Centroids seeds;
   private final int dimensionCount;
-  private final Centroids seeds;
   private final EncodedCentroids encoding;
   private int seedCount;
 
-  /** Takes as many seeds as {@code context} has centroids. No other search may use it. */
-  public SeedSearch(SearchContext context) {
+  /** The seeds that a chunk is compared with: a multiple of the batch size. */
+  private int encodedCount;
+
+  /** {@code context} must have at least {@code capacity} centroids. No other search may use it. */
+  public SeedSearch(SearchContext context, int capacity) {
+    this(context, new float[capacity * context.estimator.dimensionCount()]);
+  }
+
+  private SeedSearch(SearchContext context, float[] values) {
     this.context = context;
-    estimator = context.estimator;
-    dimensionCount = estimator.dimensionCount();
-    int capacity = context.shape.centroidCount();
-    seeds = new Centroids(new float[capacity * dimensionCount], dimensionCount);
-    encoding =
-        new EncodedCentroids(
-            new boolean[capacity], dimensionCount, context.fastestMultiplier, false);
+    dimensionCount = context.estimator.dimensionCount();
+    seeds = new Centroids(values, dimensionCount);
+    encoding = createEncoding(seeds.getCount());
+  }
+
+  /** Returns a full search of {@code batches}, which it does not copy. */
+  public static SeedSearch wrapBatches(SearchContext context, Centroids batches) {
+    SeedSearch search = new SeedSearch(context, batches.getValues());
+    search.seedCount = batches.getCount();
+    search.encodeBatches(ParallelLoop.SEQUENTIAL);
+    return search;
   }
 
   public boolean isFull() {
@@ -63,172 +66,97 @@ public final class SeedSearch {
     return seedCount;
   }
 
-  /** Adds seeds that another search has accepted. */
-  public void addSeeds(Centroids added) {
-    if (added.getCount() > 0) {
-      Chunk chunk =
-          new Chunk(PointRows.of(added.getValues(), dimensionCount, Metric.EUCLIDEAN, "the seeds"));
-      IntStream.range(0, added.getCount()).forEach(chunk::addSeed);
+  /** Adds {@code count} rows of {@code values}, from {@code firstRow} on. */
+  public void addSeeds(float[] values, int firstRow, int count) {
+    System.arraycopy(
+        values,
+        firstRow * dimensionCount,
+        seeds.getValues(),
+        seedCount * dimensionCount,
+        count * dimensionCount);
+    seedCount += count;
+  }
+
+  /**
+   * Lowers each of {@code limits} to the squared distance of that point to the encoded seeds.
+   *
+   * @param points at most {@link #CHUNK_SIZE}
+   */
+  public void lowerDistances(PointRows points, double[] limits) {
+    SeedDistance distance = new SeedDistance(context.estimator, seeds);
+    float[] scaled = new float[limits.length];
+    for (int row = 0; row < limits.length; row++) {
+      scaled[row] = distance.scaleLimit(limits[row]);
+    }
+    SearchScratch scratch = context.acquireScratch(points);
+    searchBatches(points, encodePanels(points, scratch), scaled, scratch.screen());
+    context.releaseScratch(scratch);
+    for (int row = 0; row < limits.length; row++) {
+      points.copyRow(row, distance.point, 0);
+      limits[row] = Math.min(limits[row], distance.unscaleDistance(scaled[row], encodedCount));
     }
   }
 
-  /** Encodes up to {@link #CHUNK_SIZE} {@code points}, and compares them with the full batches. */
-  public Chunk createChunk(PointRows points) {
-    Chunk chunk = new Chunk(points);
-    chunk.searchBatches();
-    return chunk;
+  /** Encodes the batches that have become full. Returns the number of encoded seeds. */
+  int encodeBatches(ParallelLoop loop) {
+    int endSeed = seedCount - seedCount % BATCH_SIZE;
+    encodeRows(seeds.getValues(), encodedCount, endSeed, encoding, loop);
+    encodedCount = endSeed;
+    return encodedCount;
   }
 
-  /** Points that are compared with full batches together. Not thread-safe. */
-  public final class Chunk {
-    private final PointRows points;
-    private final float[] point = new float[dimensionCount];
-    private Panel[] panels = new Panel[0];
+  EncodedCentroids createEncoding(int rowCount) {
+    return new EncodedCentroids(
+        new boolean[rowCount], dimensionCount, context.fastestMultiplier, false);
+  }
 
-    /** Each point's scaled squared distance to the first {@link #searchedCount} seeds. */
-    private final float[] distances;
+  void encodeRows(
+      float[] values, int fromRow, int toRow, EncodedCentroids target, ParallelLoop loop) {
+    loop.forEachIndex(
+        Math.ceilDiv(toRow - fromRow, BATCH_SIZE),
+        batch -> {
+          SearchScratch scratch =
+              context.acquireScratch(
+                  PointRows.of(values, dimensionCount, Metric.EUCLIDEAN, "the seeds")
+                      .selectRows(IntStream.range(0, Math.min(toRow, BATCH_SIZE)).toArray()));
+          int firstRow = fromRow + batch * BATCH_SIZE;
+          target.encodeRange(
+              values, firstRow, Math.min(toRow, firstRow + BATCH_SIZE), scratch.encoder());
+          context.releaseScratch(scratch);
+        });
+  }
 
-    private int searchedCount;
-
-    private Chunk(PointRows points) {
-      this.points = points;
-      distances = new float[points.getRowCount()];
-      Arrays.fill(distances, Float.POSITIVE_INFINITY);
+  Panel[] encodePanels(PointRows points, SearchScratch scratch) {
+    Panel[] panels = new Panel[Math.ceilDiv(points.getRowCount(), WIDTH)];
+    int[] order = new int[panels.length * WIDTH];
+    Arrays.setAll(order, index -> Math.min(index, points.getRowCount() - 1));
+    for (int panel = 0; panel < panels.length; panel++) {
+      panels[panel] = new Panel(context.fastestMultiplier, false);
+      scratch.encodePanel(points, order, panel * WIDTH, context.fastestMultiplier, panels[panel]);
     }
+    return panels;
+  }
 
-    public void addSeed(int row) {
-      points.copyRow(row, seeds.getValues(), seedCount++ * dimensionCount);
-      if (seedCount % BATCH_SIZE == 0) {
-        SearchScratch scratch = context.acquireScratch(points);
-        encoding.encodeRange(
-            seeds.getValues(), seedCount - BATCH_SIZE, seedCount, scratch.encoder());
-        context.releaseScratch(scratch);
-      }
+  /** Lowers the scaled {@code distances} of {@code points} to those to the encoded seeds. */
+  void searchBatches(PointRows points, Panel[] panels, float[] distances, GroupScreen screen) {
+    if (encodedCount == 0) {
+      return;
     }
-
-    /** Returns the squared distance of {@code row} to the nearest seed, or infinity. */
-    public double computeMinDistance(int row) {
-      searchBatches();
-      points.copyRow(row, point, 0);
-      float minimum = distances[row];
-      for (int seed = searchedCount; seed < seedCount; seed++) {
-        if (mayBeWithin(seed, minimum)) {
-          minimum = Math.min(minimum, computePortableDistance(seed));
+    screen.loadGroup(panels, context.fastestMultiplier);
+    screen.limitThresholds(encoding, distances);
+    screen.screenRange(encoding, 0, encodedCount);
+    SeedDistance distance = new SeedDistance(context.estimator, seeds);
+    for (int panel = 0; panel < panels.length; panel++) {
+      ScoreBatch batch = screen.getBatch(panel);
+      batch.findAmbiguousColumns(panels[panel], encoding);
+      int[] candidates = new int[batch.candidateCount];
+      for (int row = panel * WIDTH; row < Math.min(distances.length, (panel + 1) * WIDTH); row++) {
+        int count = batch.listCandidates(row % WIDTH, candidates);
+        if (count > 0) {
+          points.copyRow(row, distance.point, 0);
+          distances[row] = distance.lowerDistance(distances[row], candidates, count, encodedCount);
         }
       }
-      double scale = estimator.scale();
-      double distance = Math.max(minimum, MIN_PRECISE_DISTANCE) / scale / scale;
-      return minimum < MIN_PRECISE_DISTANCE ? computeFloat64MinDistance(distance) : distance;
-    }
-
-    private void searchBatches() {
-      int endSeed = seedCount - seedCount % BATCH_SIZE;
-      if (searchedCount == endSeed) {
-        return;
-      }
-      SearchScratch scratch = context.acquireScratch(points);
-      if (panels.length == 0) {
-        encodePanels(scratch);
-      }
-      scratch.screen().loadGroup(panels, context.fastestMultiplier);
-      scratch.screen().screenRange(encoding, searchedCount, endSeed);
-      for (int panel = 0; panel < panels.length; panel++) {
-        ScoreBatch batch = scratch.screen().getBatch(panel);
-        batch.findAmbiguousColumns(panels[panel], encoding);
-        for (int row = panel * WIDTH;
-            row < Math.min(distances.length, (panel + 1) * WIDTH);
-            row++) {
-          lowerDistance(batch, row);
-        }
-      }
-      context.releaseScratch(scratch);
-      searchedCount = endSeed;
-    }
-
-    private void encodePanels(SearchScratch scratch) {
-      panels = new Panel[Math.ceilDiv(distances.length, WIDTH)];
-      int[] order = new int[panels.length * WIDTH];
-      Arrays.setAll(order, index -> Math.min(index, distances.length - 1));
-      for (int panel = 0; panel < panels.length; panel++) {
-        panels[panel] = new Panel(context.fastestMultiplier, false);
-        scratch.encodePanel(points, order, panel * WIDTH, context.fastestMultiplier, panels[panel]);
-      }
-    }
-
-    /**
-     * A seed that is no candidate, or not within the distance so far, has a greater portable
-     * distance than the result. Candidates are in ascending order.
-     */
-    private void lowerDistance(ScoreBatch batch, int row) {
-      points.copyRow(row, point, 0);
-      int nearest = -1;
-      for (int index = 0; index < batch.candidateCount; index++) {
-        int seed = batch.candidates[index];
-        if ((batch.candidateMasks[index] >>> (row % WIDTH) & 1) == 0
-            || !mayBeWithin(seed, distances[row])) {
-          continue;
-        }
-        if (nearest >= 0 && nearest / BATCH_SIZE != seed / BATCH_SIZE) {
-          distances[row] = Math.min(distances[row], computePortableDistance(nearest));
-          nearest = -1;
-        }
-        nearest = nearest < 0 || isNearer(seed, nearest) ? seed : nearest;
-      }
-      if (nearest >= 0) {
-        distances[row] = Math.min(distances[row], computePortableDistance(nearest));
-      }
-    }
-
-    private boolean isNearer(int seed, int otherSeed) {
-      return mayBeWithin(seed, estimator.computeUpperBound(estimateDistance(otherSeed)))
-          && seeds.computeSquaredDistance(seed, point)
-              < seeds.computeSquaredDistance(otherSeed, point);
-    }
-
-    /** The estimate and the portable distance each have an error of one margin. */
-    private boolean mayBeWithin(int seed, float limit) {
-      return estimator.computeLowerBound(estimator.computeLowerBound(estimateDistance(seed)))
-          < limit;
-    }
-
-    private float estimateDistance(int seed) {
-      return estimator.estimateDistance(point, 0, seeds.getValues(), seed);
-    }
-
-    /** Returns the least of {@code limit} and the squared distances to the seeds. */
-    private double computeFloat64MinDistance(double limit) {
-      float[] values = seeds.getValues();
-      double minimum = limit;
-      for (int seed = 0; seed < seedCount; seed++) {
-        double sum = 0;
-        for (int dimension = 0; dimension < dimensionCount && sum < minimum; dimension++) {
-          double difference = (double) point[dimension] - values[seed * dimensionCount + dimension];
-          sum += difference * difference;
-        }
-        minimum = Math.min(minimum, sum);
-      }
-      return minimum;
-    }
-
-    /** Uses plain float32 arithmetic in a fixed order, which is the same on every CPU. */
-    private float computePortableDistance(int seed) {
-      float sum = 0;
-      for (int dimension = 0; dimension < dimensionCount; dimension += 4) {
-        sum +=
-            (computeSquare(seed, dimension) + computeSquare(seed, dimension + 1))
-                + (computeSquare(seed, dimension + 2) + computeSquare(seed, dimension + 3));
-      }
-      return sum;
-    }
-
-    private float computeSquare(int seed, int dimension) {
-      if (dimension >= dimensionCount) {
-        return 0;
-      }
-      float scale = estimator.scale();
-      float difference =
-          point[dimension] * scale - seeds.getValues()[seed * dimensionCount + dimension] * scale;
-      return difference * difference;
     }
   }
 }
