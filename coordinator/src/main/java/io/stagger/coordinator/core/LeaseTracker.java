@@ -5,6 +5,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.coordinator.metadata.RecomputeTransitions;
 import io.stagger.coordinator.proto.AddLeaseBlock;
 import io.stagger.coordinator.proto.CloseLease;
 import io.stagger.coordinator.proto.LeaseRecord;
@@ -99,14 +100,40 @@ final class LeaseTracker {
     }
     Usage usage = getUsage(lease);
     usage.idleTicks = 0;
+    if (needsReadRecord(lease)) {
+      // A download that cannot finish must not prevent the recomputation of the result.
+      lease.getManifest().getEntriesList().stream()
+          .filter(BlockTable::isResultEntry)
+          .forEach(entry -> checkAvailable(entry.getBlock().getId()));
+    }
+    Consumer<MemorySegment> serve =
+        content -> {
+          usage.unreadEntries.clear(entryIndex);
+          onContent.accept(content);
+        };
     readEntry(
         lease.getManifest(),
         entryIndex,
         content -> {
-          usage.unreadEntries.clear(entryIndex);
-          onContent.accept(content);
+          if (needsReadRecord(lease)) {
+            term.proposeEntry(
+                LogEntry.newBuilder().setRecordLeaseRead(leaseId),
+                _ -> serve.accept(content),
+                onFailure);
+          } else {
+            serve.accept(content);
+          }
         },
         onFailure);
+  }
+
+  /**
+   * The log orders the first read of a result and its replacement, which closes the lease. So
+   * either the result stays for good, or the entry fails and no block is served.
+   */
+  private boolean needsReadRecord(LeaseRecord lease) {
+    return term.getState().findLease(lease.getId()) == null
+        || RecomputeTransitions.findUnreadJob(term.getState(), lease) != null;
   }
 
   /** Reads one block of the retained {@code manifest} from a holder. */
@@ -115,18 +142,19 @@ final class LeaseTracker {
       int entryIndex,
       Consumer<MemorySegment> onContent,
       Consumer<Throwable> onFailure) {
+    BlockRef block = manifest.getEntries(entryIndex).getBlock();
+    checkAvailable(block.getId());
+    blockClient.read(
+        block, term.getState().getBlocks().listLiveHolders(block.getId()), onContent, onFailure);
+  }
+
+  private void checkAvailable(BlockId block) {
     BlockTable blocks = term.getState().getBlocks();
-    BlockId block = manifest.getEntries(entryIndex).getBlock().getId();
     if (blocks.listLiveHolders(block).isEmpty()) {
       throw new StaggerException(
           blocks.isLost(block) ? ErrorCode.DATA_LOST : ErrorCode.UNAVAILABLE,
           blocks.describeUnavailable(block));
     }
-    blockClient.read(
-        manifest.getEntries(entryIndex).getBlock(),
-        blocks.listLiveHolders(block),
-        onContent,
-        onFailure);
   }
 
   LogEntry.Builder createCloseEntry(long leaseId, boolean exported) {

@@ -207,7 +207,7 @@ public final class ClusterState {
     datasets.remove(name);
   }
 
-  @Nullable LeaseRecord findLease(long leaseId) {
+  public @Nullable LeaseRecord findLease(long leaseId) {
     return leases.get(leaseId);
   }
 

@@ -73,6 +73,7 @@ public final class EntryApplier {
             state.removeDataset(entry.getDeleteDataset(), entry.getDatasetCreateMillis());
         case OPEN_LEASE -> reply.setLeaseId(leases.openLease(entry.getOpenLease()));
         case ADD_LEASE_BLOCK -> leases.addBlock(entry.getAddLeaseBlock());
+        case RECORD_LEASE_READ -> leases.recordRead(entry.getRecordLeaseRead());
         case CLOSE_LEASE -> leases.closeLease(entry.getCloseLease());
         case CONFIRM_EXPORT -> termination.confirmExport(entry.getConfirmExport());
         case RECORD_DOWNLOAD -> state.getOutputs().recordDownload(entry.getRecordDownload());

@@ -170,7 +170,9 @@ public final class JobSubmission {
               .formatted(dataset.getName(), content, spec.getAlgorithm()));
     }
     for (BlockId block : BlockTable.listBlockIds(dataset.getManifest())) {
-      if (state.getBlocks().listLiveHolders(block).isEmpty()) {
+      // A recomputation stands for an accepted job, so it has the dataset recomputed in turn.
+      if (job.getRecomputedJobId().isEmpty()
+          && state.getBlocks().listLiveHolders(block).isEmpty()) {
         throw new StaggerException(
             state.getBlocks().isLost(block) ? ErrorCode.DATA_LOST : ErrorCode.REFUSED,
             "dataset '%s': %s"

@@ -45,10 +45,17 @@ final class LeaseTransitions {
       JobRecord job = state.getJobs().getJob(command.getJobId());
       lease.setManifest(getReadableRound(job, command.getLatestRound()));
       lease.setResultJobId(command.getLatestRound() ? "" : job.getId());
-      RecomputeTransitions.recordRead(state, job.getId());
     }
     state.putLease(lease.setId(state.allocateScope()).build());
     return lease.getId();
+  }
+
+  /** Fails if the lease is closed, as it is once its result has been replaced. */
+  void recordRead(long leaseId) {
+    JobRecord job = RecomputeTransitions.findUnreadJob(state, state.getLease(leaseId));
+    if (job != null) {
+      RecomputeTransitions.recordRead(state, job.getId());
+    }
   }
 
   void addBlock(AddLeaseBlock command) {

@@ -3,6 +3,7 @@ package io.stagger.coordinator.metadata;
 import io.stagger.coordinator.proto.DatasetRecord;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.LeaseRecord;
 import io.stagger.coordinator.proto.RecomputeStage;
 import io.stagger.coordinator.proto.StageRecord;
 import io.stagger.transport.proto.DatasetKind;
@@ -112,7 +113,23 @@ public final class RecomputeTransitions {
     return job.getId();
   }
 
-  /** Notes that a lease or an export's commit may show values of the result of {@code jobId}. */
+  /** Returns the complete job whose result {@code lease} pins, unless a client has read it. */
+  public static @Nullable JobRecord findUnreadJob(ClusterState state, LeaseRecord lease) {
+    return state.getJobs().listJobs().stream()
+        .filter(job ->
+            job.getState() == JobState.JOB_STATE_COMPLETE
+                && !job.getIsResultRead()
+                && job.getExportVersion() == 0
+                && job.hasLastRound()
+                && job.getLastRound().equals(lease.getManifest()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Notes that a lease's block or an export's commit may show values of the result of {@code
+   * jobId}.
+   */
   static void recordRead(ClusterState state, String jobId) {
     JobRecord job = state.getJobs().findJob(jobId);
     if (job != null
@@ -140,7 +157,7 @@ public final class RecomputeTransitions {
   /**
    * Replaces the result or dataset of {@code jobId}, also in its readers, if it is still needed. No
    * location may get parts of two results, so an export that has had an attempt goes to {@code
-   * failExport} instead.
+   * failExport} instead, and the leases of the replaced result are closed.
    */
   static void replaceResult(
       ClusterState state, String jobId, Manifest result, Consumer<JobRecord> failExport) {
@@ -156,6 +173,9 @@ public final class RecomputeTransitions {
     }
     if (original.hasLastRound()) {
       state.getJobs().putJob(original.toBuilder().setLastRound(result));
+      state.listLeases().stream()
+          .filter(lease -> lease.getManifest().equals(replaced))
+          .forEach(state::removeLease);
     } else {
       DatasetRecord dataset = state.getDataset(original.getSpec().getDatasetName());
       state.removeDataset(dataset.getName(), dataset.getCreateMillis());

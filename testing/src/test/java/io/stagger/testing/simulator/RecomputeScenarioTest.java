@@ -1,11 +1,15 @@
 package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.ResultLease;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
@@ -20,15 +24,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every holder of a block is gone, and the job computes the block again from its input. */
 class RecomputeScenarioTest extends ShortageScenario {
@@ -249,6 +254,7 @@ class RecomputeScenarioTest extends ShortageScenario {
     try (StagedOutput staged = StagedOutput.create(directory.resolve("output").toString(), false)) {
       if (usesLease) {
         long leaseId = client.call(service -> service.openResult(jobId, false)).getLeaseId();
+        client.call(service -> service.readResultBlock(leaseId, 0));
         client.call(service -> service.closeLease(leaseId, false));
       } else {
         awaitEnd(
@@ -268,7 +274,6 @@ class RecomputeScenarioTest extends ShortageScenario {
   }
 
   @Test
-  @ExpectedToFail("Opening a lease counts as a read")
   void aLeaseThatServedNoBlockPreventsNoRecomputation(@TempDir Path directory) {
     startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
     String jobId = submitJob(workload.createSpec());
@@ -283,7 +288,6 @@ class RecomputeScenarioTest extends ShortageScenario {
   }
 
   @Test
-  @ExpectedToFail("The recomputing job is refused, like a new job on an unavailable dataset")
   void aResultIsRecomputedAlthoughItsDatasetIsLostToo(@TempDir Path directory) {
     startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
     importDataset(workload.createSpec());
@@ -297,6 +301,61 @@ class RecomputeScenarioTest extends ShortageScenario {
     simulator.runFor(Duration.ofSeconds(15));
 
     assertExportCompletes(jobId, directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaseServesNoBlockOfAResultThatIsIncompleteOrReplaced(
+      boolean latestRound, @TempDir Path directory) {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    String jobId = submitJob(workload.createSpec());
+    awaitEnd(jobId);
+    ResultLease lease = client.call(service -> service.openResult(jobId, latestRound));
+    stopHolders(lease.getManifest(), jobId, true);
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(listHolderHosts(lease.getManifest())).anyMatch(hosts -> !hosts.isEmpty());
+
+    assertEveryReadFails(lease, ErrorCode.DATA_LOST);
+    assertExportCompletes(jobId, directory);
+
+    assertEveryReadFails(lease, ErrorCode.NOT_FOUND);
+    workload.checkFinalResult(client.readRound(jobId, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExportNamesTheChangedInputOfALostDataset(boolean returnsEmpty, @TempDir Path directory)
+      throws IOException {
+    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
+    importDataset(workload.createSpec());
+    String jobId = submitJob(createStoredSpec(workload));
+    awaitEnd(jobId);
+    changeInput();
+    Manifest dataset = cluster.findLeader().getState().getDataset("stored").getManifest();
+    List<WorkerSlot> holders =
+        new ArrayList<>(stopHolders(getRecord(jobId).getLastRound(), jobId, returnsEmpty));
+    holders.addAll(stopHolders(dataset, jobId, returnsEmpty));
+
+    try (StagedOutput staged = StagedOutput.create(directory.resolve("output").toString(), false)) {
+      String exportId = submitExport(jobId, staged.getStagingLocation());
+      simulator.runFor(Duration.ofSeconds(25));
+
+      JobView export = getJob(exportId);
+      assertThat(returnsEmpty ? export.getFailure().getMessage() : export.getWaitReason())
+          .contains("the files of 'input' have changed");
+      holders.forEach(WorkerSlot::startIfStopped);
+      assertThat(awaitEnd(exportId).getState())
+          .isEqualTo(returnsEmpty ? JobState.JOB_STATE_FAILED : JobState.JOB_STATE_COMPLETE);
+    }
+  }
+
+  private void assertEveryReadFails(ResultLease lease, ErrorCode expectedCode) {
+    IntStream.range(0, lease.getManifest().getEntriesCount())
+        .forEach(index ->
+            assertThatThrownBy(() ->
+                    client.call(service -> service.readResultBlock(lease.getLeaseId(), index)))
+                .isInstanceOfSatisfying(
+                    StaggerException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode)));
   }
 
   private void assertExportCompletes(String jobId, Path directory) {
@@ -313,10 +372,13 @@ class RecomputeScenarioTest extends ShortageScenario {
   }
 
   private JobView exportResult(String jobId, String location) {
-    return awaitEnd(
-        submitJob(
-            JobSpec.newBuilder()
-                .setExport(ExportSpec.newBuilder().setSourceJobId(jobId).setLocation(location))));
+    return awaitEnd(submitExport(jobId, location));
+  }
+
+  private String submitExport(String jobId, String location) {
+    return submitJob(
+        JobSpec.newBuilder()
+            .setExport(ExportSpec.newBuilder().setSourceJobId(jobId).setLocation(location)));
   }
 
   private String startIteration(JobSpec.Builder spec) {

@@ -59,6 +59,9 @@ final class RecomputePolicy {
     private long retryNanos;
     private @Nullable Obstacle obstacle;
 
+    /** The last answer of {@link #recomputeData}, for the jobs that wait for this one. */
+    private @Nullable Obstacle reportedObstacle;
+
     /** The job that recomputes the dataset or result that this one reads, or empty. */
     private String recomputingJobId = "";
 
@@ -95,10 +98,17 @@ final class RecomputePolicy {
     long nowNanos = term.getLoop().nanoTime();
     Outage outage = outagesByJob.computeIfAbsent(job.getId(), _ -> new Outage(nowNanos));
     outage.updateNanos = nowNanos;
+    outage.reportedObstacle = advanceOutage(job, outage, unreadable, isLost);
+    return outage.reportedObstacle;
+  }
+
+  private @Nullable Obstacle advanceOutage(
+      JobRecord job, Outage outage, Manifest unreadable, boolean isLost) {
+    long nowNanos = term.getLoop().nanoTime();
     if (!outage.recomputingJobId.isEmpty()) {
       JobRecord recomputing = state.getJobs().findJob(outage.recomputingJobId);
       if (recomputing != null && JobTable.isActive(recomputing)) {
-        return null;
+        return findDatasetObstacle(recomputing);
       }
       outage.recomputingJobId = "";
       if (recomputing != null && recomputing.getState() == JobState.JOB_STATE_FAILED) {
@@ -130,6 +140,15 @@ final class RecomputePolicy {
       }
     }
     return null;
+  }
+
+  /** It is temporary, since {@code recomputing} fails by itself once its dataset is lost. */
+  private @Nullable Obstacle findDatasetObstacle(JobRecord recomputing) {
+    Outage outage = outagesByJob.get(recomputing.getId());
+    Obstacle obstacle = outage == null ? null : outage.reportedObstacle;
+    return obstacle == null || isReadable(recomputing.getSource())
+        ? null
+        : new Obstacle("its dataset is unavailable too, and " + obstacle.cause(), true);
   }
 
   /** Returns whether {@code job} waits for another job, to which it must leave its resources. */
