@@ -1,7 +1,11 @@
 package io.stagger.worker.fixedpoint;
 
+import io.stagger.api.JobParameters;
 import io.stagger.transport.runtime.EventLoop;
-import java.time.Duration;
+import io.stagger.worker.fixedpoint.unit.ExchangeMode;
+import io.stagger.worker.stage.TuningSwitches;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Decides when the next checkpoint is due. Each new attempt halves the delay of its first
@@ -10,31 +14,55 @@ import java.time.Duration;
  * no earlier checkpoint.
  */
 final class CheckpointTimer {
-  private final EventLoop loop;
-  private final long intervalNanos;
-  private final long minDelayNanos;
-  private final long startNanos;
-  private long dueNanos;
+  private static final String INTERVAL_SWITCH = "checkpoint-interval-millis";
+  private static final int DEFAULT_MIN_INTERVAL_MILLIS = 15_000;
 
-  CheckpointTimer(EventLoop loop, Duration interval, int earlierAttemptCount) {
+  /** A linear job's global round costs about three steps, so checkpoints add at most a tenth. */
+  private static final int DEFAULT_MIN_INTERVAL_STEPS = 32;
+
+  private final EventLoop loop;
+  private final LongSupplier stepNanos;
+  private final long minIntervalNanos;
+  private final int minIntervalSteps;
+  private final int halvingCount;
+  private final long startNanos;
+  private long snapshotNanos;
+  private boolean isAbandoned;
+
+  /** An explicit interval holds whatever the checkpoints cost. */
+  CheckpointTimer(
+      EventLoop loop,
+      JobParameters switches,
+      ExchangeMode mode,
+      int earlierAttemptCount,
+      LongSupplier stepNanos) {
     this.loop = loop;
-    intervalNanos = interval.toNanos();
-    minDelayNanos = intervalNanos >> Math.min(earlierAttemptCount, Long.SIZE - 1);
+    this.stepNanos = stepNanos;
+    minIntervalNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            TuningSwitches.parseCount(
+                switches, INTERVAL_SWITCH, DEFAULT_MIN_INTERVAL_MILLIS, 0, Integer.MAX_VALUE));
+    boolean isExplicit = switches.getInt(INTERVAL_SWITCH, -1) >= 0;
+    minIntervalSteps = !isExplicit && mode == ExchangeMode.CHANGES ? DEFAULT_MIN_INTERVAL_STEPS : 0;
+    halvingCount = Math.min(earlierAttemptCount, Long.SIZE - 1);
     startNanos = loop.nanoTime();
-    dueNanos = startNanos + minDelayNanos;
+    snapshotNanos = startNanos;
   }
 
   boolean isDue() {
-    return loop.nanoTime() - dueNanos >= 0;
+    long intervalNanos = Math.max(minIntervalNanos, minIntervalSteps * stepNanos.getAsLong());
+    long delayNanos =
+        Math.clamp(snapshotNanos - startNanos, intervalNanos >> halvingCount, intervalNanos);
+    return isAbandoned || loop.nanoTime() - snapshotNanos >= delayNanos;
   }
 
   void onSnapshotStarted() {
-    long nowNanos = loop.nanoTime();
-    dueNanos = nowNanos + Math.clamp(nowNanos - startNanos, minDelayNanos, intervalNanos);
+    snapshotNanos = loop.nanoTime();
+    isAbandoned = false;
   }
 
   /** A snapshot that cannot commit must not postpone the next one. */
   void onSnapshotAbandoned() {
-    dueNanos = loop.nanoTime();
+    isAbandoned = true;
   }
 }

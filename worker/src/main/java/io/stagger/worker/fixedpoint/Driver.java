@@ -21,7 +21,6 @@ import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TuningSwitches;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,8 @@ final class Driver
         EagerTasks.Listener,
         ReportTree.Listener,
         FailureDetector.Listener {
-  private static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 15_000;
+  /** With fewer edges for each other worker, the messages cost more than a relay's second copy. */
+  private static final long MIN_BLOCK_BYTES_PER_DIRECT_LINK = 1 << 19;
 
   private final StageContext context;
   private final UnitJob job;
@@ -74,18 +74,14 @@ final class Driver
     EventLoop loop = context.getEventLoop();
     JobParameters switches = TuningSwitches.parse(assignment.getSpec());
 
-    int checkpointMillis =
-        TuningSwitches.parseCount(
-            switches,
-            "checkpoint-interval-millis",
-            DEFAULT_CHECKPOINT_INTERVAL_MILLIS,
-            0,
-            Integer.MAX_VALUE);
     boolean reassigns =
         TuningSwitches.allowsReassignment(assignment.getSpec()) && !hasFixedRoundCount();
     Runnable onEvent = this::onEvent;
 
-    grid = new Grid(topology);
+    long blockBytesPerWorker = sumBlockBytes(assignment.getSource()) / topology.getWorkerCount();
+    boolean hasLargeShares =
+        blockBytesPerWorker / topology.getWorkerCount() >= MIN_BLOCK_BYTES_PER_DIRECT_LINK;
+    grid = new Grid(topology, switches.getBoolean("direct-routes", hasLargeShares));
     board = new StatusBoard(grid, job);
     links = new Links(grid, loop, channel, board, job.getMode() == ExchangeMode.MINIMA, onEvent);
     inboxes =
@@ -110,7 +106,11 @@ final class Driver
     recovery = new Recovery(grid, detector, links, board, planner, reassigns, this::startEpoch);
     CheckpointTimer timer =
         new CheckpointTimer(
-            loop, Duration.ofMillis(checkpointMillis), assignment.getEarlierAttemptCount());
+            loop,
+            switches,
+            job.getMode(),
+            assignment.getEarlierAttemptCount(),
+            this::estimateStepNanos);
     root =
         new EpochRoot(context, grid, job, executor, tree, board, planner, timer, this::startEpoch);
     EagerTasks tasks =
@@ -119,7 +119,7 @@ final class Driver
         new Scheduler(
             loop,
             switches,
-            computeBlockBytesPerLink(assignment.getSource()),
+            blockBytesPerWorker / board.getRoutes().listNeighbors().length,
             executor,
             links,
             table,
@@ -133,10 +133,12 @@ final class Driver
     board.setStatusSource(this::createStatus);
   }
 
-  private long computeBlockBytesPerLink(Manifest dataset) {
-    long blockBytes =
-        dataset.getEntriesList().stream().mapToLong(entry -> entry.getBlock().getLength()).sum();
-    return blockBytes / grid.getSlotCount() / board.getRoutes().listNeighbors().length;
+  private static long sumBlockBytes(Manifest dataset) {
+    return dataset.getEntriesList().stream().mapToLong(entry -> entry.getBlock().getLength()).sum();
+  }
+
+  private long estimateStepNanos() {
+    return meter.estimateStepNanos(table.countOwnedUnits());
   }
 
   private boolean hasFixedRoundCount() {
@@ -318,7 +320,7 @@ final class Driver
         // The root looks at the estimate again, even if no status has changed.
         board.markChanged();
       }
-      recovery.onTick(scheduler.estimateStepNanos());
+      recovery.onTick(estimateStepNanos());
       reportProgress();
     });
   }

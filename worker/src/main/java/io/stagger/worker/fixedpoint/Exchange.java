@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ final class Exchange {
   /** Less than this share of a lane's mean residual is not worth a frame. */
   private static final double MIN_RESIDUAL_SHARE = 1.0 / 64;
 
-  private static final double MIN_URGENT_SHARE = 1.0 / 8;
+  private static final double MIN_URGENT_SHARE = 1.0 / 32;
 
   /** Hops are not evenly spaced, so a lane may get a frame this early. */
   private static final double MIN_HOP_SHARE = 0.7;
@@ -58,6 +59,8 @@ final class Exchange {
 
     /** Under the current routes: the destinations of this worker's own changes. */
     int[] units = new int[0];
+
+    int[] urgentUnits = new int[0];
 
     /** The inboxes that are ready for this lane, and their change with that of {@link #units}. */
     final IntList forwardedUnits = new IntArrayList();
@@ -104,6 +107,7 @@ final class Exchange {
   private final Int2ObjectSortedMap<Lane> lanes = new Int2ObjectAVLTreeMap<>();
   private @Nullable Routes laneRoutes;
   private int activeLaneCount = 1;
+  private int neighborLaneCount = 1;
   private int encodingCount;
   private boolean hasDeferredLane;
   private double encodingChange;
@@ -281,7 +285,7 @@ final class Exchange {
     updatePendingChanges();
     long nowNanos = loop.nanoTime();
     double residual = job.getMode() == ExchangeMode.CHANGES ? board.getResidual() : 0;
-    double minChange = MIN_RESIDUAL_SHARE * computeLaneResidual();
+    double minChange = MIN_RESIDUAL_SHARE * computeLaneResidual(lanes.size());
     List<Lane> candidates = new ArrayList<>();
     activeLaneCount = 0;
     for (Lane lane : lanes.values()) {
@@ -337,7 +341,7 @@ final class Exchange {
     List<Outbox> outboxes = table.listOutboxes();
     for (Lane lane : lanes.values()) {
       lane.forwardedUnits.clear();
-      lane.pendingChange = sumUrgentChanges(outboxes, lane.units);
+      lane.pendingChange = sumUrgentChanges(outboxes, lane.urgentUnits);
     }
     for (int unit : inboxes.listUnits()) {
       Inbox inbox = inboxes.getInbox(unit);
@@ -347,7 +351,7 @@ final class Exchange {
         lane.pendingChange += inbox.getUrgentChange();
       }
     }
-    double minChange = MIN_URGENT_SHARE * computeLaneResidual();
+    double minChange = MIN_URGENT_SHARE * computeLaneResidual(neighborLaneCount);
     List<Plan> plans = new ArrayList<>();
     for (Lane lane : lanes.values()) {
       if (lane.pendingChange > minChange
@@ -359,9 +363,9 @@ final class Exchange {
     return startFlushes(plans);
   }
 
-  private double computeLaneResidual() {
+  private double computeLaneResidual(int laneCount) {
     return job.getMode() == ExchangeMode.CHANGES
-        ? board.getResidual() / grid.getSlotCount() / lanes.size()
+        ? board.getResidual() / grid.getSlotCount() / laneCount
         : 0;
   }
 
@@ -375,7 +379,7 @@ final class Exchange {
         new Flush(
             lane.sentLists,
             table.listUrgentOutlets(),
-            lane.units,
+            lane.urgentUnits,
             forwards,
             links.getEpoch().getGeneration(),
             0,
@@ -422,11 +426,17 @@ final class Exchange {
     Routes routes = board.getRoutes();
     if (routes != laneRoutes) {
       laneRoutes = routes;
-      lanes.values().forEach(lane -> lane.units = new int[0]);
+      for (Lane lane : lanes.values()) {
+        lane.units = new int[0];
+        lane.urgentUnits = new int[0];
+      }
       // A unit's task takes the changes of its own worker straight from the outboxes.
-      groupUnitsByLane(
-              unit -> routes.getTarget(unit) == grid.getLocalSlot() ? -1 : routes.getFirstHop(unit))
+      IntPredicate isLocal = unit -> routes.getTarget(unit) == grid.getLocalSlot();
+      groupUnitsByLane(unit -> isLocal.test(unit) ? -1 : routes.getFirstHop(unit))
           .forEach((lane, units) -> lane.units = units.toIntArray());
+      groupUnitsByLane(unit -> isLocal.test(unit) ? -1 : routes.getUrgentHop(unit))
+          .forEach((lane, units) -> lane.urgentUnits = units.toIntArray());
+      neighborLaneCount = lanesPerLink * routes.listNeighbors().length;
     }
     return routes;
   }
@@ -562,8 +572,13 @@ final class Exchange {
    * other worker if there is one group.
    */
   long countChangeExchanges() {
-    int peerCount = grid.getGroupCount() == 1 ? grid.getSlotCount() : grid.getGroupCount();
-    return changeFrameCount / ((long) (peerCount - 1) * lanesPerLink);
+    int peerCount =
+        grid.getGroupCount() == 1
+            ? grid.getSlotCount() - 1
+            : grid.hasDirectRoutes()
+                ? grid.getSlotCount() - grid.listSlots(grid.getLocalGroup()).length
+                : grid.getGroupCount() - 1;
+    return changeFrameCount / ((long) peerCount * lanesPerLink);
   }
 
   /** Adds the bytes that this worker has sent since the last call to {@code report}. */

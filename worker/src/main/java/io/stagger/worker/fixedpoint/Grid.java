@@ -16,8 +16,10 @@ final class Grid {
   private final int[][] unitsByGroup;
   private final int[] homes;
   private final int[] standbys;
+  private final boolean hasDirectRoutes;
 
-  Grid(Topology topology) {
+  Grid(Topology topology, boolean hasDirectRoutes) {
+    this.hasDirectRoutes = hasDirectRoutes;
     this.topology = topology;
     localSlot = topology.getLocalWorker();
     groupsBySlot = IntStream.range(0, topology.getWorkerCount()).map(topology::getGroup).toArray();
@@ -38,6 +40,11 @@ final class Grid {
         unitsByGroup,
         group ->
             IntStream.range(0, homes.length).filter(unit -> getUnitGroup(unit) == group).toArray());
+  }
+
+  /** Returns whether only urgent changes pass through relays, and all else goes to its owner. */
+  boolean hasDirectRoutes() {
+    return hasDirectRoutes;
   }
 
   Placement getPlacement() {

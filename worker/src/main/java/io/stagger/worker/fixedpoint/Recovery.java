@@ -15,10 +15,12 @@ import org.slf4j.LoggerFactory;
  * worker had sent. A wrong suspicion costs one global round.
  */
 final class Recovery {
-  /** A takeover costs about two steps and the tasks since a backup, so such a pause is awaited. */
+  /**
+   * A takeover costs about three steps and the tasks since a backup, so such a pause is awaited.
+   */
   private static final int MIN_SUSPICION_TICKS = 6;
 
-  private static final int SUSPICION_STEPS = 2;
+  private static final int SUSPICION_STEPS = 4;
 
   /** The delay then exceeds the leader's failure timeout. */
   private static final int MAX_DOUBLING_COUNT = 8;

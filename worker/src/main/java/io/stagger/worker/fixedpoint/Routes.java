@@ -29,8 +29,13 @@ final class Routes {
     return movedUnits.get(unit) ? grid.getStandby(unit) : grid.getHome(unit);
   }
 
-  /** Returns the slot of this group that owns {@code unit} or relays to its owner. */
+  /** Returns the slot that gets this worker's totals and ordinary changes for {@code unit}. */
   int getFirstHop(int unit) {
+    return grid.hasDirectRoutes() ? getTarget(unit) : getUrgentHop(unit);
+  }
+
+  /** Returns the slot of this group that owns {@code unit} or relays to its owner. */
+  int getUrgentHop(int unit) {
     return firstHops[getTarget(unit)];
   }
 

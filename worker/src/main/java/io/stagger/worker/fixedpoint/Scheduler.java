@@ -17,11 +17,17 @@ final class Scheduler {
   /** How often the mean link gets all changes while a worker runs each of its units once. */
   private static final int DEFAULT_FLUSHES_PER_STEP = 2;
 
-  /** How often urgent changes are pushed and sent in that time. More often only costs frames. */
-  private static final int DEFAULT_HOPS_PER_STEP = 8;
-
-  /** With less work for each link, frames are mostly fixed cost, and both rates are halved. */
+  /** With less work for each link, frames are mostly fixed cost, and that rate is halved. */
   private static final long MIN_BLOCK_BYTES_PER_LINK = 1 << 20;
+
+  /**
+   * Slow vertices need about 70 hops while the others need 11 steps, and a change waits for two
+   * hops on its way. A step has as many as its work pays for, within these limits.
+   */
+  private static final int MIN_HOPS_PER_STEP = 4;
+
+  private static final int MAX_HOPS_PER_STEP = 24;
+  private static final long BLOCK_BYTES_PER_HOP_FRAME = 1 << 17;
 
   /** A worker whose sparse tasks fall behind slows its hops, and with them its senders. */
   private static final double MAX_SPARSE_TIME_SHARE = 0.25;
@@ -116,7 +122,14 @@ final class Scheduler {
             switches, "flushes-per-step", DEFAULT_FLUSHES_PER_STEP / divisor, 1, 64);
     hopsPerStep =
         TuningSwitches.parseCount(
-            switches, "hops-per-step", DEFAULT_HOPS_PER_STEP / divisor, 1, 64);
+            switches,
+            "hops-per-step",
+            Math.clamp(
+                blockBytesPerLink / BLOCK_BYTES_PER_HOP_FRAME,
+                MIN_HOPS_PER_STEP,
+                MAX_HOPS_PER_STEP),
+            1,
+            64);
 
     sparseTasks = new Throttle();
     urgentFlushes = new Throttle();
@@ -145,7 +158,7 @@ final class Scheduler {
   }
 
   /** Returns the time in which this worker would now run the dense tasks of a step. */
-  long estimateStepNanos() {
+  private long estimateStepNanos() {
     return meter.estimateStepNanos(table.countOwnedUnits());
   }
 

@@ -201,7 +201,10 @@ final class StatusBoard {
       }
       sentVersions[peer] = localVersion;
     } else {
-      message.setGroupStatus(createGroupStatus());
+      // With several senders for one group, a status could follow a newer one.
+      if (getRoutes().getRelay(peer) == grid.getLocalSlot()) {
+        message.setGroupStatus(createGroupStatus());
+      }
       message.setWorkerStatus(
           WorkerStatus.newBuilder()
               .setIsCongested(status.getIsCongested())
@@ -222,7 +225,7 @@ final class StatusBoard {
       setFlag(absentSlots, sender, false);
       setFlag(slowSlots, sender, workers[sender].getIsSlow());
       message.getUnitStatusesList().forEach(status -> applyUnitStatus(sender, status));
-    } else {
+    } else if (message.hasGroupStatus()) {
       applyGroupStatus(grid.getGroup(sender), message.getGroupStatus());
     }
   }

@@ -12,6 +12,7 @@ public final class TuningSwitches {
   private static final List<String> NAMES =
       List.of(
           "checkpoint-interval-millis",
+          "direct-routes",
           "flushes-per-step",
           "group-rounds",
           "group-size",

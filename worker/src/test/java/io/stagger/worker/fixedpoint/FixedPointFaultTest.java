@@ -212,6 +212,20 @@ class FixedPointFaultTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void certifiesRanksUnderRandomFaults(long seed) {
+    runWithRandomFaults(seed, false);
+  }
+
+  static LongStream listDirectSeeds() {
+    return LongStream.range(0, Long.getLong("stagger.seeds", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDirectSeeds")
+  void certifiesRanksUnderRandomFaultsOnDirectRoutes(long seed) {
+    runWithRandomFaults(seed, true);
+  }
+
+  private static void runWithRandomFaults(long seed, boolean hasDirectRoutes) {
     SplittableRandom random = new SplittableRandom(seed);
     boolean hasManyRounds = random.nextBoolean();
     FixedPointFixture fixture = createFixture(seed, seed % 4 == 3 ? WORKER_COUNT : 3);
@@ -220,6 +234,7 @@ class FixedPointFaultTest {
         .setSyncMode(seed % 5 == 0 ? SyncMode.SYNC_MODE_BARRIER : SyncMode.SYNC_MODE_PARTIAL)
         .putTuning(
             "group-rounds", Integer.toString(1 + random.nextInt(5) % (hasManyRounds ? 5 : 2)))
+        .putTuning("direct-routes", Boolean.toString(hasDirectRoutes))
         .putTuning("checkpoint-interval-millis", Integer.toString(random.nextInt(1000)));
     StageHarness harness = fixture.harness;
     fixture.startAttempt();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.simulation.SimulatedProcess;
 import io.stagger.transport.proto.JobSummary;
+import io.stagger.worker.fixedpoint.proto.Coverage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -58,6 +59,36 @@ class GridExchangeTest {
 
     fixture.awaitCertifiedRanks();
     assertThat(coveredCounts).containsOnly(18);
+  }
+
+  @Test
+  void directRoutesSendTotalsFromEachWorkerToEachOwner() {
+    FixedPointFixture fixture = new FixedPointFixture(1, 9);
+    fixture.spec.putTuning("direct-routes", "true");
+    Set<List<Integer>> links = new HashSet<>();
+    fixture.filter =
+        (sender, receiver, message) -> {
+          for (Coverage coverage : message.getFrame().getCoveragesList()) {
+            assertThat(coverage.getUnitCount()).isEqualTo(6);
+            links.add(List.of(sender, receiver));
+          }
+          return true;
+        };
+    fixture.startAttempt();
+
+    fixture.awaitCertifiedRanks();
+    assertThat(links).hasSize(9 * 9);
+  }
+
+  @Test
+  void jobOfFewLongStepsHasOnlyItsFinalGlobalRound() {
+    FixedPointFixture fixture = new FixedPointFixture(1, 4);
+    fixture.nanosPerWork = 1_000_000;
+    fixture.startAttempt();
+
+    assertThat(fixture.awaitCertifiedRanks().getSummary().getGlobalRounds()).isOne();
+    assertThat(fixture.harness.getSimulator().nanoTime())
+        .isGreaterThan(Duration.ofSeconds(30).toNanos());
   }
 
   /** An exchange multiplies the error of this cycle by only 0.85. */
