@@ -47,13 +47,13 @@ import org.jspecify.annotations.Nullable;
  * replacing one of those needs every host, unless the hosts share one directory.
  */
 final class PublishingExportStage extends ResultStage {
-  private static final String CENTROIDS = "centroids";
 
   private final WorkerOutput output;
 
   private final WorkerTree tree;
 
   private final WorkQueue<ExportTask> queue;
+  private final CentroidBroadcast centroids;
   private String realPath = "";
   private String stagingLocation = "";
   private boolean isCreator;
@@ -81,6 +81,8 @@ final class PublishingExportStage extends ResultStage {
     tree = new WorkerTree(context.getGroups());
 
     queue = new TaskStealing(channel, worker).createQueue(tasks, executor.getThreadCount());
+    centroids =
+        new CentroidBroadcast(topology, channel, context.getBlocks(), executor, listModelBlocks());
     writingCount = tree.listChildren(worker).length + executor.getThreadCount();
     if (top.isEnabled()) {
       resultNames.add(TopRows.FILE_NAME);
@@ -138,6 +140,8 @@ final class PublishingExportStage extends ResultStage {
       case KIND_STEAL_REQUEST -> queue.onRequest(sender);
       case KIND_STEAL_GRANT ->
           queue.onGrant(sender, message.getGrantedTasksList().stream().map(tasks::get).toList());
+      case KIND_READ_CENTROIDS -> centroids.onRequest(sender, message.getTask());
+      case KIND_CENTROIDS -> centroids.onCentroids(payload);
       case KIND_DRAINED -> queue.onDrained(sender);
       case KIND_PREPARE -> {
         partLines.addAll(message.getPartLinesList());
@@ -154,52 +158,27 @@ final class PublishingExportStage extends ResultStage {
     }
   }
 
-  /**
-   * Gives this machine the whole array that a client reads for a warm start. The result of exact
-   * rounds starts with the blocks of the model, and has no blocks of partitions.
-   */
-  private void writeCentroids(ResultWriter writer) {
-    if (tasks.isEmpty()
-        || assignment.getSource().getEntriesList().stream()
-            .anyMatch(entry -> entry.getPartitionsCount() > 0)) {
-      return;
-    }
-    writingCount++;
-    writeCentroidSlices(
-        writer,
-        tasks.stream()
+  /** The result of exact rounds starts with the blocks of the model, and has none of partitions. */
+  private List<BlockRef> listModelBlocks() {
+    Manifest source = assignment.getSource();
+    return source.getEntriesList().stream().anyMatch(entry -> entry.getPartitionsCount() > 0)
+        ? List.of()
+        : tasks.stream()
             .map(ExportTask::block)
             .distinct()
-            .limit(Math.max(1, assignment.getSource().getModelResultCount()))
-            .toList());
+            .limit(Math.max(1, source.getModelResultCount()))
+            .toList();
   }
 
-  private void writeCentroidSlices(ResultWriter writer, List<BlockRef> modelBlocks) {
-    boolean isLast = modelBlocks.size() == 1;
-    blocks.readParts(
-        modelBlocks.getFirst(),
-        parts -> {
-          List<ResultPart> centroids =
-              parts.stream()
-                  .filter(part ->
-                      part instanceof ResultPart.ArraySlice && part.name().equals(CENTROIDS))
-                  .toList();
-          centroids.forEach(_ -> resultNames.add(CENTROIDS + ".npy"));
-          executor.runBlocking(
-              () -> {
-                writer.writeArraySlices(centroids);
-                if (isLast) {
-                  writer.finish();
-                }
-                return writer;
-              },
-              _ -> {
-                if (isLast) {
-                  onWritten();
-                } else {
-                  writeCentroidSlices(writer, modelBlocks.subList(1, modelBlocks.size()));
-                }
-              });
+  private void writeCentroids(ResultWriter writer) {
+    writingCount++;
+    centroids.writeCentroids(
+        writer,
+        hasCentroids -> {
+          if (hasCentroids) {
+            resultNames.add(CentroidBroadcast.ARRAY_NAME + ".npy");
+          }
+          onWritten();
         });
   }
 

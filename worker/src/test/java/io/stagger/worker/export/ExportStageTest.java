@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -135,9 +136,11 @@ class ExportStageTest {
     assertThat(jobFile).content().contains("other");
   }
 
-  @Test
-  void everyDiskGetsTheCentroidsAndAcceptsARepeatedExport() throws IOException {
-    float[] centroids = {1, 2, 3, 4};
+  @ParameterizedTest
+  @ValueSource(ints = {1, 13})
+  void everyDiskGetsTheCentroidsAndAcceptsARepeatedExport(int rowCount) throws IOException {
+    float[] centroids = new float[2 * rowCount];
+    IntStream.range(0, centroids.length).forEach(index -> centroids[index] = index + 1f);
     StageAssignment.Builder assignment =
         createAssignment(
             harness,
@@ -145,12 +148,18 @@ class ExportStageTest {
                 .setSourceJobId("job")
                 .putOptions("on-workers", "true")
                 .putOptions("job-json", "{\"id\" : \"job\", \"globalRounds\" : 1}"));
-    ResultPart model = new ResultPart.ArraySlice("centroids", 0, 2, ResultValues.of(centroids));
-    assignment
-        .getSourceBuilder()
-        .addEntriesBuilder(0)
-        .setRole(ResultCodec.ROLE)
-        .setBlock(harness.storeBlock(ResultCodec.encode(List.of(model)), 0, 1));
+    for (String name : List.of("initial-centroids", "centroids")) {
+      for (int row = 0; row < rowCount; row++) {
+        ResultValues values = ResultValues.of(Arrays.copyOfRange(centroids, 2 * row, 2 * row + 2));
+        ResultPart slice = new ResultPart.ArraySlice(name, row, 2, values);
+        assignment
+            .getSourceBuilder()
+            .setModelResultCount(2 * rowCount)
+            .addEntriesBuilder(row)
+            .setRole(ResultCodec.ROLE)
+            .setBlock(harness.storeBlock(ResultCodec.encode(List.of(slice)), 0, 1));
+      }
+    }
 
     for (int repetition = 0; repetition < 2; repetition++) {
       harness.startAttempt(
