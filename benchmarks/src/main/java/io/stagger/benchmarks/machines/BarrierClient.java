@@ -68,6 +68,11 @@ final class BarrierClient implements StepBarrier {
     return changeCount;
   }
 
+  @Override
+  public void recordLine(String line) throws IOException {
+    writeLine(RECORDING_PREFIX + line);
+  }
+
   boolean hasMissedSteps() {
     return !missedReplies.isEmpty();
   }

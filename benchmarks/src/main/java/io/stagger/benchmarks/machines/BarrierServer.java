@@ -2,6 +2,7 @@ package io.stagger.benchmarks.machines;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stagger.benchmarks.profile.RecordingFiles;
 import io.stagger.client.model.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -45,6 +46,7 @@ final class BarrierServer implements StepBarrier {
   private final List<Reply> replies = new ArrayList<>();
   private final AtomicInteger changeCount = new AtomicInteger();
   private final PlanClock clock;
+  private final RecordingFiles recordings;
   private final ServerSocket server;
   private final Map<String, Session> sessions = new ConcurrentHashMap<>();
   private volatile long lastJoinNanos = System.nanoTime();
@@ -56,8 +58,10 @@ final class BarrierServer implements StepBarrier {
       List<String> hosts,
       Duration heartbeatInterval,
       Duration stepTimeout,
-      PlanClock clock)
+      PlanClock clock,
+      RecordingFiles recordings)
       throws IOException {
+    this.recordings = recordings;
     this.stepTimeout = stepTimeout;
     otherHosts = Set.copyOf(hosts.subList(1, hosts.size()));
     this.clock = clock;
@@ -91,6 +95,11 @@ final class BarrierServer implements StepBarrier {
   @Override
   public synchronized int getChangeCount() {
     return replies.isEmpty() ? 0 : replies.getLast().changeCount();
+  }
+
+  @Override
+  public void recordLine(String line) throws IOException {
+    recordings.writeLine(ownHost, line);
   }
 
   @Override
@@ -209,6 +218,8 @@ final class BarrierServer implements StepBarrier {
         session.lastLineNanos = System.nanoTime();
         if (line.startsWith(HEARTBEAT_PREFIX)) {
           session.lastHeartbeat = line.substring(HEARTBEAT_PREFIX.length());
+        } else if (line.startsWith(RECORDING_PREFIX)) {
+          recordings.writeLine(host, line.substring(RECORDING_PREFIX.length()));
         } else {
           session.stepValue = line;
         }

@@ -2,6 +2,9 @@ package io.stagger.benchmarks.machines;
 
 import io.stagger.api.StaggerException;
 import io.stagger.benchmarks.nightly.TimedProcess;
+import io.stagger.benchmarks.preemption.ScheduleExecutor;
+import io.stagger.benchmarks.profile.MachineRecorder;
+import io.stagger.benchmarks.profile.MachineRecorder.Condition;
 import io.stagger.cli.launcher.ClusterDirectory;
 import io.stagger.cli.launcher.Node;
 import io.stagger.cli.launcher.NodeLauncher;
@@ -23,7 +26,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This machine's part of the cluster under test. */
-final class Machine {
+final class Machine implements MachineRecorder.Subject {
   private final Plan plan;
   private final String host;
   private final Path logDirectory;
@@ -34,6 +37,7 @@ final class Machine {
 
   private boolean isCatchingUp;
   private @Nullable Build deferredBuild;
+  private volatile @Nullable ScheduleExecutor schedule;
 
   Machine(Plan plan, int index, Path logDirectory) throws IOException {
     if (index < 0 || index >= plan.hosts.size()) {
@@ -125,6 +129,21 @@ final class Machine {
 
   StaggerClient createClient() {
     return new StaggerClient(ClientConfig.read(plan.template));
+  }
+
+  void setSchedule(@Nullable ScheduleExecutor current) {
+    schedule = current;
+  }
+
+  @Override
+  public Condition getCondition() {
+    ScheduleExecutor current = schedule;
+    return current == null ? Condition.NORMAL : current.getCondition(getWorkerIndex());
+  }
+
+  @Override
+  public List<Node> listNodes() throws IOException {
+    return getCluster().listNodes();
   }
 
   Optional<Node> findWorker() throws IOException {

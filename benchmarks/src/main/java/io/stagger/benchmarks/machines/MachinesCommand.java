@@ -1,5 +1,7 @@
 package io.stagger.benchmarks.machines;
 
+import io.stagger.benchmarks.profile.MachineRecorder;
+import io.stagger.benchmarks.profile.RecordingFiles;
 import io.stagger.cli.console.ExitCodes;
 import io.stagger.cli.launcher.ShutdownHook;
 import java.io.IOException;
@@ -36,7 +38,8 @@ public final class MachinesCommand implements Callable<Integer> {
       names = "--results",
       required = true,
       paramLabel = "DIR",
-      description = "Receives node logs, and on the first machine job records and traces.")
+      description =
+          "Receives node logs, and on the first machine job records, traces and recordings.")
   Path results = Path.of("");
 
   @Mixin Plan plan = new Plan();
@@ -53,8 +56,12 @@ public final class MachinesCommand implements Callable<Integer> {
     var clock = new PlanClock(plan.timeLimit);
     var client = new TimedClient(plan, machine, clock, results);
     var report = new PlanReport();
+    var recordings = new RecordingFiles(results);
     try (var _ = new ShutdownHook(machine::deleteNodes);
-        StepBarrier barrier = createBarrier(machine, clock)) {
+        var _ = new ShutdownHook(() -> flushRecordings(recordings));
+        recordings;
+        StepBarrier barrier = createBarrier(machine, clock, recordings);
+        var recorder = new MachineRecorder(machine, true, barrier::recordLine)) {
       Duration timeLimit = plan.timeLimit;
       if (timeLimit != null) {
         Thread.ofPlatform()
@@ -67,7 +74,17 @@ public final class MachinesCommand implements Callable<Integer> {
       try {
         var partVerifier = new PartVerifier(plan, machine, inputs, barrier, client);
         new PlanRunner(
-                plan, machine, inputs, barrier, clock, client, verifier, partVerifier, report)
+                plan,
+                machine,
+                inputs,
+                barrier,
+                clock,
+                client,
+                verifier,
+                partVerifier,
+                report,
+                recorder,
+                recordings)
             .runPlan();
       } finally {
         if (machine.runsClient()) {
@@ -83,11 +100,16 @@ public final class MachinesCommand implements Callable<Integer> {
     return hasPassed || !machine.runsClient() ? ExitCodes.SUCCESS : ExitCodes.FAILED;
   }
 
-  private StepBarrier createBarrier(Machine machine, PlanClock clock)
+  private StepBarrier createBarrier(Machine machine, PlanClock clock, RecordingFiles recordings)
       throws IOException, InterruptedException {
     if (machine.runsClient()) {
       return new BarrierServer(
-          plan.port, plan.hosts, StepBarrier.HEARTBEAT_INTERVAL, plan.stepTimeout, clock);
+          plan.port,
+          plan.hosts,
+          StepBarrier.HEARTBEAT_INTERVAL,
+          plan.stepTimeout,
+          clock,
+          recordings);
     }
     var barrier =
         new BarrierClient(
@@ -99,6 +121,14 @@ public final class MachinesCommand implements Callable<Integer> {
       machine.startCatchUp();
     }
     return barrier;
+  }
+
+  private static void flushRecordings(RecordingFiles recordings) {
+    try {
+      recordings.flushLines();
+    } catch (IOException e) {
+      System.err.println("Cannot write the recordings: " + e);
+    }
   }
 
   /** Bounds the plan even if a step hangs, as when the first machine has vanished. */
@@ -128,7 +158,10 @@ public final class MachinesCommand implements Callable<Integer> {
                 plan.idleDuration.toSeconds(),
                 barrier.getChangeCount(),
                 plan.hosts.stream().filter(host -> !barrier.getLiveHosts().contains(host)).toList(),
-                report.formatText());
+                report.formatText()
+                    + (plan.skipsMeans
+                        ? " The means of k-means were not checked (--skip-means)."
+                        : ""));
     Files.writeString(results.resolve("report.txt"), text);
     Files.writeString(results.resolve("disks.txt"), report.formatDiskUsages());
     System.out.print(text);

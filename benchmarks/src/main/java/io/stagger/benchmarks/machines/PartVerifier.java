@@ -84,7 +84,11 @@ final class PartVerifier {
       }
       long rounds = status == null ? 0 : status.rounds();
       if (barrier.broadcastDecision(
-          problem == null && digest != null && rounds > 0 && !digest.hasVerifiedMeans())) {
+          !plan.skipsMeans
+              && problem == null
+              && digest != null
+              && rounds > 0
+              && !digest.hasVerifiedMeans())) {
         List<String> previousOptions =
             Build.mergeOptions(options, List.of("--max-rounds=" + (rounds - 1)));
         problem = checkMeans(name, build, job, previousOptions, repair);

@@ -183,6 +183,12 @@ final class Plan {
   @Option(names = "--new-references", description = "Ignore the stored digests of reference runs.")
   boolean ignoresStoredReferences;
 
+  @Option(
+      names = "--skip-means",
+      description =
+          "On page, omit the untimed k-means that checks the means. Labels are still checked.")
+  boolean skipsMeans;
+
   boolean isPage() {
     return workload == Workload.PAGE;
   }

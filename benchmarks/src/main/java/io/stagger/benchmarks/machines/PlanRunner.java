@@ -2,6 +2,8 @@ package io.stagger.benchmarks.machines;
 
 import io.stagger.benchmarks.machines.TimedClient.Outcome;
 import io.stagger.benchmarks.preemption.ScheduleExecutor;
+import io.stagger.benchmarks.profile.MachineRecorder;
+import io.stagger.benchmarks.profile.RecordingFiles;
 import io.stagger.cli.launcher.Node;
 import io.stagger.cli.straggler.StragglerSchedule;
 import java.io.IOException;
@@ -25,7 +27,9 @@ record PlanRunner(
     TimedClient client,
     ResultVerifier verifier,
     PartVerifier partVerifier,
-    PlanReport report) {
+    PlanReport report,
+    MachineRecorder recorder,
+    RecordingFiles recordings) {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(15);
 
@@ -130,11 +134,12 @@ record PlanRunner(
         (nightIndex == 0 ? "first " : "warm ")
             + night.label()
             + (measurements.missedFault() ? " (fault missed)" : "");
+    // The other machines check the first result meanwhile.
+    client.saveTraces();
+    recordings.flushLines();
     if (night.preemptsMachines()) {
       repairCluster(build);
     }
-    // The other machines check the first result meanwhile.
-    client.saveTraces();
     for (int index = 0; index < jobs.size(); index++) {
       PlannedJob job = jobs.get(index);
       Outcome outcome = measurements.outcomes().get(index);
@@ -173,6 +178,7 @@ record PlanRunner(
                   .toList());
       if (machine.runsClient()) {
         System.out.printf("  %s: %s%n", run.getName(), run.formatDetails());
+        clock.logEvent(run.getName() + " was checked");
         report.addRun(run);
       }
     }
@@ -208,6 +214,8 @@ record PlanRunner(
       // Loads the sampler's classes outside the timed span.
       machine.readUsage();
       barrier.awaitMachines();
+      machine.setSchedule(schedule);
+      recorder.setTimed(true);
       schedule.startTimetable();
       NodeUsage earlier = machine.readUsage();
       for (int index = 0; index < jobs.size(); index++) {
@@ -223,6 +231,8 @@ record PlanRunner(
         usages.add(later.subtractUsage(earlier));
         earlier = later;
       }
+      recorder.setTimed(false);
+      machine.setSchedule(null);
       diskUsage = disk.updatePeaks();
     }
     schedule.finishPreemptions();

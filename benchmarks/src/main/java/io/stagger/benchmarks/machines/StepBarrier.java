@@ -18,6 +18,9 @@ interface StepBarrier extends Closeable {
   /** Starts a heartbeat's line, which no JSON value does. */
   String HEARTBEAT_PREFIX = "#";
 
+  /** Starts a line of a machine's recording. */
+  String RECORDING_PREFIX = "@";
+
   /**
    * The first machine's answer to a step.
    *
@@ -36,6 +39,9 @@ interface StepBarrier extends Closeable {
 
   /** Returns how many machines were lost or replaced up to the previous step. */
   int getChangeCount();
+
+  /** Adds {@code line} to this machine's recording, which the first machine keeps. */
+  void recordLine(String line) throws IOException;
 
   default void awaitMachines() throws IOException, InterruptedException {
     broadcastDecision(false);

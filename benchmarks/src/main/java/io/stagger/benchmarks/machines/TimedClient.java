@@ -139,6 +139,8 @@ record TimedClient(Plan plan, Machine machine, PlanClock clock, Path directory) 
     visitJobs(
         "save the traces of",
         (client, job) -> {
+          Path statusFile = directory.resolve(job.idempotencyKey() + ".status.json");
+          Files.writeString(statusFile, Json.formatIndented(job));
           byte[] trace = client.getTrace(job.id());
           Path file = directory.resolve(job.idempotencyKey() + ".trace.json.gz");
           try (var output = new GZIPOutputStream(Files.newOutputStream(file), 1 << 16)) {
@@ -175,7 +177,11 @@ record TimedClient(Plan plan, Machine machine, PlanClock clock, Path directory) 
     try {
       StaggerClient client = machine.createClient();
       for (JobStatus job : client.listJobs()) {
-        visitor.visitJob(client, job);
+        try {
+          visitor.visitJob(client, job);
+        } catch (StaggerException e) {
+          clock.logEvent("Cannot %s job %s: %s".formatted(action, job.id(), e.getMessage()));
+        }
       }
     } catch (StaggerException e) {
       clock.logEvent("Cannot %s the jobs: %s".formatted(action, e.getMessage()));

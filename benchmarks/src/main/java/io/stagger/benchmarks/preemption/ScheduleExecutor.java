@@ -1,6 +1,7 @@
 package io.stagger.benchmarks.preemption;
 
 import io.stagger.benchmarks.preemption.Timetable.Event;
+import io.stagger.benchmarks.profile.MachineRecorder.Condition;
 import io.stagger.cli.launcher.ClusterDirectory;
 import io.stagger.cli.launcher.Node;
 import io.stagger.cli.launcher.NodeLauncher;
@@ -11,12 +12,11 @@ import io.stagger.files.FileOperations;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -45,11 +45,11 @@ public final class ScheduleExecutor implements AutoCloseable {
   private final Map<Integer, Node> workersBySlot;
   private final Stragglers stragglers;
   private final Provider provider;
-  private final Set<Integer> noticedSlots = new HashSet<>();
-  private final Set<Integer> lostSlots = new HashSet<>();
+  private final Set<Integer> noticedSlots = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> lostSlots = ConcurrentHashMap.newKeySet();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final FutureTask<Boolean> task;
-  private StragglerInjector injector;
+  private volatile StragglerInjector injector;
   private final AtomicInteger lossCount = new AtomicInteger();
 
   /**
@@ -68,7 +68,7 @@ public final class ScheduleExecutor implements AutoCloseable {
       throws IOException {
     this.cluster = cluster;
     this.workerIds = new ArrayList<>(workerIds);
-    this.workersBySlot = new HashMap<>(workersBySlot);
+    this.workersBySlot = new ConcurrentHashMap<>(workersBySlot);
     this.stragglers = stragglers;
     this.provider = provider;
     task = new FutureTask<>(() -> runEvents(events));
@@ -77,6 +77,18 @@ public final class ScheduleExecutor implements AutoCloseable {
 
   public void startTimetable() {
     Thread.ofPlatform().daemon().name("preemptions").start(task);
+  }
+
+  /** Returns what the schedule now does to the worker at {@code slot}. */
+  public Condition getCondition(int slot) {
+    if (lostSlots.contains(slot)) {
+      return Condition.LOST;
+    }
+    if (noticedSlots.contains(slot)) {
+      return Condition.NOTICED;
+    }
+    Node worker = workersBySlot.get(slot);
+    return worker != null && injector.isSlowed(worker) ? Condition.SLOWED : Condition.NORMAL;
   }
 
   public int getLossCount() {

@@ -2,6 +2,7 @@ package io.stagger.benchmarks.machines;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.benchmarks.profile.RecordingFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -29,6 +30,8 @@ class ReplacementTest {
 
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final InetSocketAddress address = findFreeAddress();
+
+  @TempDir Path resultDirectory = Path.of("");
 
   @AfterEach
   void stopThreads() {
@@ -113,7 +116,12 @@ class ReplacementTest {
 
   private BarrierServer createServer(String... hosts) throws IOException {
     return new BarrierServer(
-        address.getPort(), List.of(hosts), INTERVAL, Duration.ofMinutes(1), new PlanClock(null));
+        address.getPort(),
+        List.of(hosts),
+        INTERVAL,
+        Duration.ofMinutes(1),
+        new PlanClock(null),
+        new RecordingFiles(resultDirectory));
   }
 
   private BarrierClient createClient(String host) throws IOException, InterruptedException {

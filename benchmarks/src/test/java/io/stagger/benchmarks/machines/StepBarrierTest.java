@@ -3,10 +3,12 @@ package io.stagger.benchmarks.machines;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.benchmarks.profile.RecordingFiles;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,10 +17,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class StepBarrierTest {
   private static final Duration INTERVAL = Duration.ofMillis(300);
+
+  @TempDir Path resultDirectory = Path.of("");
 
   @Test
   void continuesWithoutClosedSilentStuckAndAbsentMachines() throws Exception {
@@ -36,7 +41,8 @@ class StepBarrierTest {
                 hosts,
                 INTERVAL,
                 INTERVAL.multipliedBy(20),
-                new PlanClock(null));
+                new PlanClock(null),
+                new RecordingFiles(resultDirectory));
         var silent = new Socket(address.getAddress(), address.getPort());
         var _ = new BarrierClient(address, "stuck", INTERVAL, () -> {})) {
       silent.getOutputStream().write("silent\n".getBytes(UTF_8));

@@ -29,6 +29,7 @@ public final class StragglerInjector implements AutoCloseable {
   private final Thread thread =
       Thread.ofPlatform().daemon().name("stragglers").unstarted(this::runSchedule);
   private final ShutdownHook hook = new ShutdownHook(this::stopSchedule);
+  private volatile Set<String> slowWorkerIds = Set.of();
   private volatile boolean closed;
 
   /** Starts the schedule, with the default draw interval. */
@@ -81,6 +82,11 @@ public final class StragglerInjector implements AutoCloseable {
     }
   }
 
+  /** Returns whether the current draw slows {@code worker}. */
+  public boolean isSlowed(Node worker) {
+    return !closed && slowWorkerIds.contains(worker.id());
+  }
+
   @Override
   public void close() {
     stopSchedule();
@@ -102,8 +108,8 @@ public final class StragglerInjector implements AutoCloseable {
       long drawEndMillis =
           Math.ceilDiv(nowMillis + 1, drawInterval.toMillis()) * drawInterval.toMillis();
       processes.values().removeIf(process -> !process.isAlive());
-      List<Transition> transitions =
-          planPeriod(schedule.drawSlowWorkers(workerIds, seed, nowMillis, drawInterval));
+      slowWorkerIds = schedule.drawSlowWorkers(workerIds, seed, nowMillis, drawInterval);
+      List<Transition> transitions = planPeriod(slowWorkerIds);
       while (!closed && System.currentTimeMillis() < drawEndMillis) {
         long startNanos = System.nanoTime();
         for (Transition transition : transitions) {

@@ -21,19 +21,25 @@ final class WorkerActivity {
   /** Kept up to date beside {@link #spans}, so that storing it hardly occupies the leader. */
   private final SpanHistory storedSpans = new SpanHistory();
 
+  private final TaskTotals taskTotals = new TaskTotals();
   private final Map<Long, StageStatistics> statisticsByAttempt = new TreeMap<>();
   private final Map<Long, AttemptStatistics> otherStatisticsByAttempt = new TreeMap<>();
 
   void restoreTimeline(WorkerTimeline stored) {
     spans.restoreSpans(stored);
     storedSpans.restoreSpans(stored);
+    stored
+        .getSpansList()
+        .forEach(span -> taskTotals.addSpan(StageKind.STAGE_KIND_UNSPECIFIED, span));
     statisticsByAttempt.putAll(stored.getAttemptStatisticsMap());
     otherStatisticsByAttempt.putAll(stored.getOtherAttemptStatisticsMap());
   }
 
   void recordReport(StageKind kind, AttemptReport report, int workerCount) {
     for (TraceSpan reported : report.getSpansList()) {
-      TraceSpan span = reported.toBuilder().setName(reported.getName().intern()).build();
+      taskTotals.addSpan(kind, reported);
+      TraceSpan span =
+          reported.toBuilder().setName(reported.getName().intern()).clearMergedTaskCount().build();
       spans.addSpan(span, MAX_JOB_SPANS / workerCount);
       storedSpans.addSpan(
           span, Math.min(MAX_STORED_WORKER_SPANS, MAX_STORED_JOB_SPANS / workerCount));
@@ -60,7 +66,10 @@ final class WorkerActivity {
   }
 
   WorkerTimeline.Builder buildTimeline() {
-    return spans.buildTimeline().putAllAttemptStatistics(statisticsByAttempt);
+    return spans
+        .buildTimeline()
+        .addAllTaskTotals(taskTotals.listTotals())
+        .putAllAttemptStatistics(statisticsByAttempt);
   }
 
   WorkerTimeline.Builder buildStoredTimeline() {

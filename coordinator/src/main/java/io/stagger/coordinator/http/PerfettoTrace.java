@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stagger.coordinator.proto.Episode;
 import io.stagger.coordinator.proto.JobTimeline;
+import io.stagger.coordinator.proto.ProgressSample;
+import io.stagger.coordinator.proto.TaskTotal;
 import io.stagger.coordinator.proto.WorkerTimeline;
 import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.TraceSpan;
@@ -11,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Writes a job's spans in the Chrome trace event format, with one process for each worker.
@@ -44,9 +47,47 @@ final class PerfettoTrace {
         processId += threadCount + 1;
       }
       json.writeEndArray();
+      writeMetadata(json, timeline, originMicros);
       json.writeEndObject();
     }
     return new Response(200, "application/json", output.toByteArray());
+  }
+
+  /** Writes what merged spans no longer show. Times are microseconds from the trace's origin. */
+  private static void writeMetadata(JsonGenerator json, JobTimeline timeline, long originMicros)
+      throws IOException {
+    json.writeObjectFieldStart("metadata");
+    json.writeNumberField("originEpochMicros", originMicros);
+    json.writeArrayFieldStart("progress");
+    for (ProgressSample sample : timeline.getSamplesList()) {
+      json.writeStartObject();
+      json.writeNumberField("time", sample.getTimeMillis() * 1000 - originMicros);
+      json.writeNumberField("rounds", sample.getSummary().getRounds());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("workers");
+    for (WorkerTimeline worker : timeline.getWorkersList()) {
+      json.writeStartObject();
+      json.writeStringField("name", worker.getNodeId());
+      json.writeNumberField("mergeInterval", worker.getMergeIntervalMicros());
+      json.writeArrayFieldStart("tasks");
+      for (TaskTotal total : worker.getTaskTotalsList()) {
+        json.writeStartObject();
+        json.writeStringField(
+            "stage", JobDocuments.getShortName(total.getKind()).toLowerCase(Locale.ROOT));
+        json.writeStringField("name", total.getName());
+        json.writeNumberField("start", total.getStartMicros() - originMicros);
+        json.writeNumberField("end", total.getEndMicros() - originMicros);
+        json.writeNumberField("busy", total.getBusyMicros());
+        json.writeNumberField("count", total.getTaskCount());
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeEndObject();
   }
 
   private static void writeWorker(JsonGenerator json, WorkerTimeline worker, int processId)

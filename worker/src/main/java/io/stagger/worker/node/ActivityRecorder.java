@@ -109,6 +109,7 @@ final class ActivityRecorder {
       long gapMicros = startMicros - last.getStartMicros() - last.getDurationMicros();
       if (gapMicros <= MERGE_GAP_MICROS && last.getName().equals(task.name)) {
         last.setDurationMicros(endMicros - last.getStartMicros());
+        last.setMergedTaskCount(last.getMergedTaskCount() + 1);
         return;
       }
     }
