@@ -11,6 +11,7 @@ import io.stagger.benchmarks.nightly.NightlyCommand;
 import io.stagger.benchmarks.peers.PeersCommand;
 import io.stagger.benchmarks.peers.ShapesCommand;
 import io.stagger.benchmarks.preemption.TimetableCommand;
+import io.stagger.benchmarks.profile.ProfileCommand;
 import io.stagger.benchmarks.scale.ScaleCommand;
 import io.stagger.benchmarks.scale.SoakCommand;
 import io.stagger.benchmarks.sweep.SweepRooflineCommand;
@@ -35,6 +36,7 @@ public final class BenchmarkMain {
             .addSubcommand(new CheckLabelsCommand())
             .addSubcommand(new MergeLabelReportsCommand())
             .addSubcommand(new TraceCommand())
+            .addSubcommand(new ProfileCommand())
             .addSubcommand(new PeersCommand())
             .addSubcommand(new ShapesCommand())
             .addSubcommand(new KernelRooflineCommand())

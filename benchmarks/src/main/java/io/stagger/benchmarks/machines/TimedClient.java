@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,11 +112,14 @@ record TimedClient(Plan plan, Machine machine, PlanClock clock, Path directory) 
                 seconds,
                 lines.subList(Math.max(0, lines.size() - 3), lines.size()));
     clock.logEvent(name + ": " + problem);
+    Files.write(errorFile, Files.readAllBytes(statusFile), StandardOpenOption.APPEND);
     visitJobs(
         "cancel",
         (client, job) -> {
-          if (job.endTime() == null) {
+          if (name.equals(job.idempotencyKey())) {
             Files.writeString(statusFile, Json.formatIndented(job));
+          }
+          if (job.endTime() == null) {
             client.cancelJob(job.id());
           }
         });
@@ -139,8 +143,6 @@ record TimedClient(Plan plan, Machine machine, PlanClock clock, Path directory) 
     visitJobs(
         "save the traces of",
         (client, job) -> {
-          Path statusFile = directory.resolve(job.idempotencyKey() + ".status.json");
-          Files.writeString(statusFile, Json.formatIndented(job));
           byte[] trace = client.getTrace(job.id());
           Path file = directory.resolve(job.idempotencyKey() + ".trace.json.gz");
           try (var output = new GZIPOutputStream(Files.newOutputStream(file), 1 << 16)) {

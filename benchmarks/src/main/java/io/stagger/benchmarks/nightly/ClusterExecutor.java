@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,8 +76,8 @@ final class ClusterExecutor implements JobExecutor {
       }
     }
     SequencedMap<String, TimedJob> jobs = runJobs(cluster, inputs, configuration, outputDirectory);
-    for (TimedJob job : jobs.values()) {
-      saveTrace(cluster, job.status(), configuration);
+    if (options.traceDirectory() != null) {
+      saveTraces(cluster, options.traceDirectory(), configuration, jobs);
     }
     deleteJobs(cluster, jobs);
     if (options.warmupCount() == 0
@@ -175,7 +176,10 @@ final class ClusterExecutor implements JobExecutor {
             faultThread.start();
           }
         };
-    try (var schedule = startSchedule(cluster, configuration.schedule(), inputs.size())) {
+    try (var schedule = startSchedule(cluster, configuration.schedule(), inputs.size());
+        var _ =
+            new NightRecorder(
+                options.traceDirectory(), cluster.getDirectory().listNodes(), schedule)) {
       for (Map.Entry<String, Path> input : inputs.entrySet()) {
         var boundedJob = new BoundedJob(cluster.getClient(), options.jobTimeout());
         long startNanos = System.nanoTime();
@@ -221,15 +225,29 @@ final class ClusterExecutor implements JobExecutor {
     return jobs;
   }
 
-  private void saveTrace(TemporaryCluster cluster, JobStatus job, Configuration configuration)
+  /** Includes the jobs that have failed, which are not among {@code completeJobs}. */
+  private void saveTraces(
+      TemporaryCluster cluster,
+      Path traceDirectory,
+      Configuration configuration,
+      Map<String, TimedJob> completeJobs)
       throws IOException {
-    Path traceDirectory = options.traceDirectory();
-    if (traceDirectory != null) {
+    List<JobStatus> jobs =
+        new ArrayList<>(completeJobs.values().stream().map(TimedJob::status).toList());
+    cluster.getClient().listJobs().stream()
+        .filter(job -> jobs.stream().noneMatch(complete -> complete.id().equals(job.id())))
+        .toList()
+        .forEach(jobs::add);
+    for (JobStatus job : jobs) {
       String label = (job.algorithm() + " " + configuration.getLabel()).replaceAll("\\W", "-");
       String name = label + "-" + runCountByLabel.merge(label, 1, Integer::sum);
-      Files.write(
-          traceDirectory.resolve(name + ".trace.json"), cluster.getClient().getTrace(job.id()));
       Files.writeString(traceDirectory.resolve(name + ".job.json"), Json.formatIndented(job));
+      try {
+        Files.write(
+            traceDirectory.resolve(name + ".trace.json"), cluster.getClient().getTrace(job.id()));
+      } catch (StaggerException e) {
+        System.err.printf("Cannot save the trace of %s: %s%n", name, e.getMessage());
+      }
     }
   }
 

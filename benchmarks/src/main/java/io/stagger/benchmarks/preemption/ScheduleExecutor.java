@@ -171,7 +171,7 @@ public final class ScheduleExecutor implements AutoCloseable {
     lostSlots.remove(slot);
   }
 
-  private Node getWorker(int slot) {
+  public Node getWorker(int slot) {
     return Objects.requireNonNull(workersBySlot.get(slot));
   }
 

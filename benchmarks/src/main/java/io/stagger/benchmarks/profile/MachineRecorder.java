@@ -66,7 +66,10 @@ public final class MachineRecorder implements AutoCloseable {
   private long tickCount;
   private boolean isTimed;
 
-  /** Starts the recording. Network, disks and memory are sampled only if it {@code ownsMachine}. */
+  /**
+   * Starts the recording. Network, disks, memory and speed are measured only if it {@code
+   * ownsMachine}.
+   */
   public MachineRecorder(Subject subject, boolean ownsMachine, Sink sink) throws IOException {
     this.subject = subject;
     this.sink = sink;
@@ -76,7 +79,7 @@ public final class MachineRecorder implements AutoCloseable {
             "\t",
             "processor",
             ProcFiles.findValue(processor, "model name"),
-            Long.toString(measureProbeMicros()),
+            Long.toString(ownsMachine ? measureProbeMicros() : 0),
             ProcFiles.findValue(processor, "flags")));
     sampler = new ResourceSampler(ownsMachine);
     sampler.takeSample(listProcesses(subject.listNodes()));

@@ -18,6 +18,7 @@ final class ResourceSampler {
 
   private static final List<String> CPU_STATES =
       List.of("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal");
+  private static final List<String> QUEUED_THREADS = List.of("compute", "event-loop", "network");
   private static final Pattern THREAD_NUMBER = Pattern.compile("[-#\\d\\s]+$");
   private static final long TICK_NANOS = ProcFiles.TICK_MILLIS * 1_000_000L;
   private static final long KERNEL_THREAD_PARENT_ID = 2;
@@ -69,7 +70,7 @@ final class ResourceSampler {
         String name =
             THREAD_NUMBER.matcher(ProcFiles.readText(directory + "/comm")).replaceFirst("");
         addCounter("thread." + name, "run" + threadId, Long.parseLong(nanos[0]) / TICK_NANOS);
-        if (name.equals("compute") || name.equals("event-loop")) {
+        if (QUEUED_THREADS.contains(name)) {
           addCounter("runQueue." + name, threadId, Long.parseLong(nanos[1]) / TICK_NANOS);
         }
       }

@@ -1,0 +1,232 @@
+package io.stagger.benchmarks.profile;
+
+import io.stagger.benchmarks.profile.Recording.Sample;
+import io.stagger.cli.console.TextFormat;
+import io.stagger.client.model.JobStatus;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Formats the tables that show where one job's time went. Times count from its submission. */
+final class JobProfile {
+  private static final int INTERVAL_COUNT = 20;
+  private static final double MIN_TAIL_SHARE = 0.005;
+  private static final List<String> USAGE_HEADINGS =
+      Stream.concat(
+              Stream.of(CoreUse.values()).map(use -> use.heading),
+              Stream.of("(system)", "sent", "read", "written", "faults", "resent"))
+          .toList();
+
+  private final JobStatus status;
+  private final JobTrace trace;
+  private final Window job;
+  private final WorkerUsage usage;
+  private final MachineSummary machines;
+  private final List<Phase> phases;
+  private final List<Phase> rounds;
+
+  JobProfile(JobStatus status, JobTrace trace, List<Recording> recordings) {
+    this.status = status;
+    this.trace = trace;
+    double start = Instant.parse(status.submitTime()).toEpochMilli() / 1e3;
+    job = new Window(start, start + status.seconds().total());
+    usage = new WorkerUsage(recordings, trace, job);
+    machines = new MachineSummary(recordings, usage, job);
+    phases = new ArrayList<>(Phases.listPhases(trace, start));
+    if (status.seconds().exportSeconds() > 0) {
+      phases.add(
+          usage.estimatePhase(
+              "export", new Window(job.end() - status.seconds().exportSeconds(), job.end())));
+    }
+    rounds = Objects.equals(status.algorithm(), "kmeans") ? Phases.listRounds(trace) : List.of();
+  }
+
+  String formatText() {
+    List<Phase> explained = new ArrayList<>(phases);
+    List<Phase> selectedRounds = selectRounds();
+    explained.addAll(selectedRounds);
+    return Stream.of(
+            formatHeading(),
+            formatPhases(explained),
+            explained.stream()
+                .filter(phase ->
+                    selectedRounds.contains(phase)
+                        || phase.getEnd(1) - phase.getEnd(0.9) >= MIN_TAIL_SHARE * job.getSeconds())
+                .map(phase -> new TailCauses(trace, usage, phase).formatText())
+                .collect(Collectors.joining("\n")),
+            formatRounds(),
+            formatTasks(),
+            formatIntervals(),
+            machines.formatText(Phases.listTasks(trace).values()))
+        .map(String::strip)
+        .filter(text -> !text.isEmpty())
+        .collect(Collectors.joining("\n\n"));
+  }
+
+  private String formatHeading() {
+    double computeShare =
+        usage.computeShares(usage.listSamples(), job, Map.of()).getOrDefault(CoreUse.COMPUTE, 0.0);
+    return "%s in %.1f s, %d workers, %d rounds. Stages: %s.%nIts compute threads' CPU time would fill all cores for %.1f s. Spans were merged within %.2f s."
+        .formatted(
+            status.state(),
+            job.getSeconds(),
+            trace.workers().size(),
+            status.rounds(),
+            status.stages().stream()
+                .map(stage ->
+                    "%s %.1f s in %d attempts"
+                        .formatted(stage.name(), stage.seconds(), stage.attemptCount()))
+                .collect(Collectors.joining(", ")),
+            computeShare * job.getSeconds(),
+            trace.mergeSeconds());
+  }
+
+  /** Returns the round of median length and the longest. */
+  private List<Phase> selectRounds() {
+    if (rounds.isEmpty()) {
+      return List.of();
+    }
+    List<Phase> sorted =
+        rounds.stream().sorted(Comparator.comparingDouble(this::getRoundSeconds)).toList();
+    Phase typical = sorted.get((sorted.size() - 1) / 2);
+    Phase worst = sorted.getLast();
+    return List.of(
+        new Phase("typical " + typical.name(), typical.start(), typical.efforts()),
+        new Phase("worst " + worst.name(), worst.start(), worst.efforts()));
+  }
+
+  private double getRoundSeconds(Phase round) {
+    int nextIndex = rounds.indexOf(round) + 1;
+    return (nextIndex < rounds.size() ? rounds.get(nextIndex).start() : round.getEnd(1))
+        - round.start();
+  }
+
+  private String formatPhases(List<Phase> selected) {
+    return TextFormat.formatTable(
+        Stream.concat(
+                Stream.of("phase", "from", "50%", "90%", "last", "tail"), USAGE_HEADINGS.stream())
+            .toList(),
+        selected,
+        phase -> {
+          List<Object> cells =
+              new ArrayList<>(List.of(phase.name(), formatTime(phase.getBody().start())));
+          cells.addAll(formatEnds(phase));
+          cells.addAll(formatUsage(phase.getBody(), phase.efforts()));
+          return cells;
+        });
+  }
+
+  private String formatRounds() {
+    return rounds.isEmpty()
+        ? ""
+        : rounds.stream()
+            .map(round ->
+                "%.1f (%.1f, %.1f, %.1f)"
+                    .formatted(
+                        getRoundSeconds(round),
+                        round.getEnd(0.5) - round.start(),
+                        round.getEnd(0.9) - round.start(),
+                        round.getEnd(1) - round.start()))
+            .collect(Collectors.joining(", ", "Seconds of each round (50%, 90%, last): ", ""));
+  }
+
+  private String formatTasks() {
+    return TextFormat.formatTable(
+        List.of(
+            "task",
+            "workers",
+            "from",
+            "90% began",
+            "50%",
+            "90%",
+            "last",
+            "tail",
+            "tasks/worker",
+            "thread s/worker",
+            "max"),
+        List.copyOf(Phases.listTasks(trace).entrySet()),
+        entry -> {
+          Phase task = entry.getValue();
+          int workerCount = task.efforts().size();
+          List<Object> cells =
+              new ArrayList<>(
+                  List.of(
+                      entry.getKey().stage() + ": " + task.name(),
+                      workerCount,
+                      formatTime(task.start())));
+          cells.add(
+              formatTime(
+                  Phase.computeQuantile(
+                      trace.workers().values().stream()
+                          .map(worker -> worker.totals().get(entry.getKey()))
+                          .filter(Objects::nonNull)
+                          .map(total -> total.window().start())
+                          .toList(),
+                      0.9)));
+          cells.addAll(formatEnds(task));
+          cells.add(
+              task.efforts().values().stream().mapToLong(Phase.Effort::taskCount).sum()
+                  / workerCount);
+          cells.add("%.2f".formatted(task.sumBusySeconds() / workerCount));
+          cells.add(
+              "%.2f"
+                  .formatted(
+                      task.efforts().values().stream()
+                          .mapToDouble(Phase.Effort::busySeconds)
+                          .max()
+                          .orElse(0)));
+          return cells;
+        });
+  }
+
+  private String formatIntervals() {
+    int count = Math.clamp((long) job.getSeconds(), 1, INTERVAL_COUNT);
+    double seconds = job.getSeconds() / count;
+    return TextFormat.formatTable(
+        Stream.concat(Stream.of("until"), USAGE_HEADINGS.stream()).toList(),
+        IntStream.range(0, count)
+            .mapToObj(index ->
+                new Window(job.start() + index * seconds, job.start() + (index + 1) * seconds))
+            .toList(),
+        window ->
+            Stream.concat(
+                    Stream.of(formatTime(window.end())), formatUsage(window, Map.of()).stream())
+                .toList());
+  }
+
+  private List<Object> formatEnds(Phase phase) {
+    return List.of(
+        formatTime(phase.getEnd(0.5)),
+        formatTime(phase.getEnd(0.9)),
+        formatTime(phase.getEnd(1)),
+        "%.1f".formatted(phase.getEnd(1) - phase.getEnd(0.9)));
+  }
+
+  private List<Object> formatUsage(Window window, Map<String, Phase.Effort> efforts) {
+    Map<CoreUse, Double> shares = usage.computeShares(usage.listSamples(), window, efforts);
+    Stream<ToDoubleFunction<Sample>> figures =
+        Stream.of(
+            sample -> 100 * sample.getCores("node.system") / sample.getLevel("cores"),
+            sample -> CoreUse.getMibPerSecond(sample, "sentKib."),
+            sample -> sample.getRate("disk.readMib"),
+            sample -> sample.getRate("disk.writtenMib"),
+            sample -> sample.getRate("node.majorFaults"),
+            sample -> sample.getRate("retransmissions"));
+    return Stream.concat(
+            Stream.of(CoreUse.values()).map(use -> 100 * shares.getOrDefault(use, 0.0)),
+            figures.map(figure -> WorkerUsage.computeMean(usage.listSamples(), window, figure)))
+        .<Object>map(value -> value < 0.5 ? "-" : "%.0f".formatted(value))
+        .toList();
+  }
+
+  private String formatTime(double time) {
+    return "%.1f".formatted(time - job.start());
+  }
+}

@@ -1,0 +1,134 @@
+package io.stagger.benchmarks.profile;
+
+import io.stagger.benchmarks.profile.MachineRecorder.Condition;
+import io.stagger.benchmarks.profile.Phase.Effort;
+import io.stagger.benchmarks.profile.Recording.Sample;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Explains why workers ended a phase after 90% of the others, by comparing them with the median.
+ */
+record TailCauses(JobTrace trace, WorkerUsage usage, Phase phase) {
+  private static final double MIN_RATIO = 1.15;
+  private static final double MIN_SLOWED_SHARE = 0.1;
+  private static final int DETAILED_WORKER_COUNT = 3;
+
+  /** Ratios are to the median worker. */
+  record Finding(
+      String workerId,
+      String cause,
+      double lateSeconds,
+      double slowedSeconds,
+      double busyRatio,
+      double taskRatio,
+      double probeRatio,
+      Map<CoreUse, Double> shares) {}
+
+  /** Returns the workers after the 90%, or else the last one. The latest comes first. */
+  List<Finding> listFindings() {
+    double bodyEnd = phase.getEnd(0.9);
+    double lastEnd = phase.getEnd(1);
+    double medianBusy = computeMedian(entry -> entry.getValue().busySeconds());
+    double medianCount = computeMedian(entry -> entry.getValue().taskCount());
+    double medianProbe = computeMedian(entry -> getProbeMicros(entry.getKey()));
+    return phase.efforts().entrySet().stream()
+        .filter(entry -> entry.getValue().end() > bodyEnd || entry.getValue().end() == lastEnd)
+        .map(entry ->
+            explainWorker(
+                entry.getKey(),
+                entry.getValue(),
+                computeRatio(entry.getValue().busySeconds(), medianBusy),
+                computeRatio((double) entry.getValue().taskCount(), medianCount),
+                computeRatio(getProbeMicros(entry.getKey()), medianProbe)))
+        .sorted(Comparator.comparingDouble(Finding::lateSeconds).reversed())
+        .toList();
+  }
+
+  String formatText() {
+    List<Finding> findings = listFindings();
+    Map<String, Long> counts =
+        findings.stream()
+            .collect(Collectors.groupingBy(Finding::cause, TreeMap::new, Collectors.counting()));
+    var text = new StringBuilder("Last in " + phase.name() + ": " + counts);
+    for (Finding finding : findings.subList(0, Math.min(findings.size(), DETAILED_WORKER_COUNT))) {
+      text.append(
+          "%n  %s, %.1f s after the median: %s. Slowed %.0f s, task time %.2fx, tasks %.2fx, probe %.2fx. %s"
+              .formatted(
+                  finding.workerId(),
+                  finding.lateSeconds(),
+                  finding.cause(),
+                  finding.slowedSeconds(),
+                  finding.busyRatio(),
+                  finding.taskRatio(),
+                  finding.probeRatio(),
+                  finding.shares().entrySet().stream()
+                      .filter(share -> share.getValue() >= 0.05)
+                      .map(share ->
+                          "%s %.0f%%".formatted(share.getKey().heading, 100 * share.getValue()))
+                      .collect(Collectors.joining(", "))));
+    }
+    return text.toString();
+  }
+
+  private Finding explainWorker(
+      String id, Effort effort, double busyRatio, double taskRatio, double probeRatio) {
+    var window = new Window(Math.min(phase.start(), phase.getEnd(0)), effort.end());
+    List<Sample> samples = usage.listSamples(id);
+    double slowedShare =
+        WorkerUsage.computeMean(samples, window, sample -> sample.getLevel(Condition.SLOWED));
+    String cause;
+    if (hasFault(id, window)) {
+      cause = "fault";
+    } else if (slowedShare >= MIN_SLOWED_SHARE) {
+      cause = "slowed by the schedule";
+    } else if (busyRatio < MIN_RATIO) {
+      cause = "waiting";
+    } else if (taskRatio < MIN_RATIO && probeRatio >= MIN_RATIO) {
+      cause = "slower processor";
+    } else {
+      cause = taskRatio < MIN_RATIO ? "longer tasks" : "more tasks";
+    }
+    return new Finding(
+        id,
+        cause,
+        effort.end() - phase.getEnd(0.5),
+        slowedShare * window.getSeconds(),
+        busyRatio,
+        taskRatio,
+        probeRatio,
+        usage.computeShares(samples, window, Map.of()));
+  }
+
+  /** A worker that has joined during the window replaces a lost one. */
+  private boolean hasFault(String id, Window window) {
+    List<Sample> samples = usage.listSamples(id);
+    JobTrace.Worker worker = trace.workers().get(id);
+    return (worker != null
+            && worker.faults().stream().anyMatch(fault -> fault.window().getOverlap(window) > 0))
+        || (!samples.isEmpty() && samples.getFirst().window().start() > window.start())
+        || WorkerUsage.computeMean(
+                samples,
+                window,
+                sample -> sample.getLevel(Condition.NOTICED) + sample.getLevel(Condition.LOST))
+            > 0;
+  }
+
+  private double getProbeMicros(String id) {
+    List<Sample> samples = usage.listSamples(id);
+    return samples.isEmpty() ? 0 : samples.getLast().processor().probeMicros();
+  }
+
+  private double computeMedian(ToDoubleFunction<Map.Entry<String, Effort>> value) {
+    return Phase.computeQuantile(
+        phase.efforts().entrySet().stream().map(value::applyAsDouble).toList(), 0.5);
+  }
+
+  private static double computeRatio(double value, double median) {
+    return median == 0 ? 1 : value / median;
+  }
+}
