@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.stagger</groupId>
   <artifactId>stagger-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A cluster engine for iterative graph and clustering jobs.</description>
   <licenses>

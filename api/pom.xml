@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.stagger</groupId>
     <artifactId>stagger-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>stagger-api</artifactId>
   <description>What a job author compiles against.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.stagger</groupId>
     <artifactId>stagger-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>stagger-benchmarks</artifactId>
   <description>Benchmarks and peer comparisons. Not shipped.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.stagger</groupId>
     <artifactId>stagger-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>stagger-coordinator</artifactId>
   <description>Replicated metadata, admission, placement, HTTP API and dashboard.</description>

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.stagger</groupId>
   <artifactId>stagger-spark-peer</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <dependencies>
     <dependency>
       <groupId>org.apache.spark</groupId>

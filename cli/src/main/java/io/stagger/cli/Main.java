@@ -33,7 +33,7 @@ import picocli.CommandLine.ScopeType;
 /** The {@code stagger} command. */
 @Command(
     name = "stagger",
-    version = "Stagger 0.1.0",
+    version = "Stagger 0.2.0",
     description = "Runs iterative graph and clustering jobs on a cluster, without round barriers.",
     footer = {
       "%nExamples:",
