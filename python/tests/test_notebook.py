@@ -77,6 +77,32 @@ def test_weights_teleport_and_isolated_vertices():
     assert_ranks(ranks, "abcdef", solve_ranks(6, weights, [0.75, 0, 0, 0, 0, 0.25]))
 
 
+@pytest.mark.parametrize("top", [2, 100])
+def test_top_returns_the_highest_ranks(top):
+    ranks = stagger.pagerank(pd.DataFrame(name_edges("abcde")), top=top)
+
+    expected = np.sort(solve_ranks())[::-1][:top]
+    assert ranks["rank"].tolist() == pytest.approx(expected, abs=1e-6)
+    assert ranks["id"][0] == "c"
+
+
+def test_client_exports_the_highest_ranks(cluster, tmp_path):
+    np.savetxt(tmp_path / "edges.txt", EDGES, "%d", header="no header")
+    client = stagger.Client(cluster.directory)
+    arguments = (stagger.define_pagerank(tmp_path / "edges.txt"), tmp_path / "ranks")
+
+    output = client.run_job(*arguments, key="top", top=2)
+
+    ranks = output.read_table("ranks").set_index("id")["value"]
+    assert output.read_top()["value"].tolist() == ranks.nlargest(2).tolist()
+    assert output.read_top()["id"][0] == ranks.idxmax()
+    assert client.run_job(*arguments, key="top", top=2).job.id == output.job.id
+    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*top is 9"):
+        client.run_job(*arguments, key="top", top=9)
+    assert len(client.run_job(*arguments, key="top", top=9, overwrite=True).read_top()) == 5
+    assert client.run_job(*arguments, key="top", top=9).job.id == output.job.id
+
+
 def test_paths_run_without_a_cluster_and_show_progress(tmp_path, monkeypatch, capsys):
     monkeypatch.delenv("STAGGER_CLUSTER")
     (tmp_path / "more").mkdir()
@@ -86,7 +112,9 @@ def test_paths_run_without_a_cluster_and_show_progress(tmp_path, monkeypatch, ca
     ranks = stagger.pagerank([tmp_path / "first.txt", tmp_path / "more"], teleport={0: 1, 3: 1})
 
     assert_ranks(ranks, range(5), solve_ranks(teleport=[0.5, 0, 0, 0.5, 0]))
-    assert capsys.readouterr().err
+    log = capsys.readouterr().err
+    assert "pagerank" in log
+    assert "incubator" not in log
 
 
 @pytest.mark.parametrize(
@@ -98,7 +126,8 @@ def test_paths_run_without_a_cluster_and_show_progress(tmp_path, monkeypatch, ca
         (pd.DataFrame({"a": ["1"], "b": [1]}), {}, "different types"),
         (EDGES, {"teleport": {9: 1}}, "id 9, which is no vertex"),
         (EDGES, {"damping": 2}, "damping"),
-        (EDGES, {"dumping": 0.5}, "--dumping"),
+        (EDGES, {"dumping": 0.5}, "--dumping.*in Python: dumping="),
+        (EDGES, {"top": 0}, "top must be at least 1"),
         (["missing-a", "missing-b"], {}, "missing-a"),
     ],
 )
@@ -130,6 +159,35 @@ def test_kmeans_returns_the_ids_of_a_file(tmp_path):
     result = stagger.kmeans(tmp_path / "pages.parquet", 2, id_column="url", init=[[0, 1], [9, 1]])
 
     assert dict(zip(result.ids, result.labels, strict=True)) == {"a": 0, "b": 1, "c": 0}
+
+
+@pytest.mark.parametrize("create_table", [pd.DataFrame, pl.DataFrame, pa.table])
+def test_kmeans_of_a_vector_column_keeps_the_row_order(create_table):
+    urls = [f"page-{index}" for index in range(len(POINTS))]
+    table = create_table({"url": urls, "title": urls, "embedding": POINTS.tolist()})
+
+    result = stagger.kmeans(table, 4, columns="embedding", id_column="url")
+
+    distances = ((POINTS[:, None].astype("f8") - result.centroids) ** 2).sum(axis=2)
+    assert np.array_equal(result.labels, distances.argmin(axis=1))
+    assert result.ids.tolist() == urls
+
+
+@pytest.mark.parametrize(
+    ("data", "options", "message"),
+    [
+        ({"url": ["a"], "x": [1.0]}, {}, "'url' has the type .*string"),
+        ({"x": [1], "vector": [[1.0]]}, {}, "'vector' has the type list"),
+        ({"vector": [[1.0], [2.0, 3.0]]}, {}, r"lengths \[1, 2\]"),
+        ({"vector": [[1.0], None]}, {}, "missing values"),
+        ({"vector": [[1.0, None]]}, {}, "missing values"),
+        ({"x": [1.0]}, {"id_column": "url"}, "one column 'url'"),
+        ({"x": [1.0]}, {"id_column": "x"}, "no column of coordinates"),
+    ],
+)
+def test_bad_points_are_refused_with_their_cause(data, options, message):
+    with pytest.raises(stagger.StaggerError, match=f"INVALID_INPUT.*{message}"):
+        stagger.kmeans(pd.DataFrame(data), 1, **options)
 
 
 def test_top_is_refused_for_a_job_without_ranks(cluster, tmp_path):

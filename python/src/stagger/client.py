@@ -94,6 +94,7 @@ class Client:
         deadline_seconds: float = 0,
         output_format: OutputFormat = "parquet",
         overwrite: bool = False,
+        top: int | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> Output:
         """Submit a job, wait for it and export its result.
@@ -113,6 +114,7 @@ class Client:
         ):
             self._check_unchanged(existing.job, request)
             existing.check_format(output_format)
+            existing.check_top_count(top)
             return existing
         self._catalog.check_export_target(output)
         expired_job_ids: set[str] = set()
@@ -122,7 +124,7 @@ class Client:
             )
             job = self._wait_until(job, lambda status: status.has_ended, on_progress)
             try:
-                return self._export_result(job, output, output_format, overwrite)
+                return self._export_result(job, output, output_format, overwrite, top)
             except StaggerError as error:
                 # Restored metadata may name the blocks of a result that has expired since.
                 has_expired = error.code == "NOT_FOUND" and EXPIRED_RESULT_TEXT in error.message
@@ -158,12 +160,16 @@ class Client:
         *,
         output_format: OutputFormat = "parquet",
         overwrite: bool = False,
+        top: int | None = None,
     ) -> Output:
-        """Let the workers publish the result of a complete job at `output`, which they share."""
+        """Let the workers publish the result of a complete job at `output`, which they share.
+
+        `top` adds top.tsv, with that many of the highest ranks.
+        """
         output = resolve_location(output)
         check_no_generation(output)
         job = self._get_known_job(job_id)
-        return self._export_result(job, output, output_format, overwrite)
+        return self._export_result(job, output, output_format, overwrite, top)
 
     def find_latest_output(self, parent: Location, *, before: str | None = None) -> Output | None:
         """Return the complete output in `parent` whose name sorts last, and before `before`.
@@ -393,7 +399,12 @@ class Client:
         return attempt_key, jobs.get(attempt_key)
 
     def _export_result(
-        self, job: JobStatus, location: str, output_format: OutputFormat, overwrite: bool
+        self,
+        job: JobStatus,
+        location: str,
+        output_format: OutputFormat,
+        overwrite: bool,
+        top: int | None,
     ) -> Output:
         if job.input:
             check_input_survives(job.input, location, is_main_input=True, overwrite=overwrite)
@@ -401,7 +412,9 @@ class Client:
             check_input_survives(source, location, is_main_input=False, overwrite=overwrite)
         body = {
             "location": location,
-            "options": encode_options({"format": output_format, "overwrite": overwrite}),
+            "options": encode_options(
+                {"format": output_format, "overwrite": overwrite, "top": top}
+            ),
         }
         with _guard_existing_job(job):
             self._run_export(f"{_get_job_path(job.id)}/exports", body)

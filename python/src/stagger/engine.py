@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -11,6 +12,9 @@ from pathlib import Path
 
 from stagger.errors import StaggerError
 from stagger.jobs import OptionValue, encode_options
+
+# The JVM prints this until the installation has its cache, and has no option to omit it.
+INCUBATOR_WARNING = "WARNING: Using incubator modules"
 
 
 def find_launch_script() -> Path:
@@ -51,7 +55,7 @@ def run_command(name: str, options: Mapping[str, OptionValue], *, shows_progress
             # A notebook shows only what passes through sys.stderr.
             for line in process.stderr or ():
                 log_lines.append(line)
-                if shows_progress:
+                if shows_progress and not line.startswith(INCUBATOR_WARNING):
                     sys.stderr.write(line)
             process.wait()
         finally:
@@ -64,5 +68,12 @@ def run_command(name: str, options: Mapping[str, OptionValue], *, shows_progress
     # Without a document, the log has the cause, such as how to install a missing JDK.
     raise StaggerError(
         error["code"] if error else "JOB_FAILED",
-        error["message"] if error else "".join(log_lines[-20:]).strip(),
+        _name_keywords(error["message"]) if error else "".join(log_lines[-20:]).strip(),
     )
+
+
+def _name_keywords(message: str) -> str:
+    """Append the keyword for each option that `message` names."""
+    options = dict.fromkeys(re.findall(r"(?<![\w-])--([a-z][a-z-]*)", message))
+    keywords = ", ".join(f"{option.replace('-', '_')}=" for option in options)
+    return f"{message} (in Python: {keywords})" if keywords else message

@@ -19,12 +19,23 @@ from stagger.jobs import OptionValue
 from stagger.locations import S3_SCHEME, Location
 from stagger.outputs import Output
 from stagger.status import JobStatus
-from stagger.tables import IdCodec, convert_column, convert_like, select_columns, unify_id_types
+from stagger.tables import (
+    IdCodec,
+    convert_column,
+    convert_like,
+    is_table,
+    select_columns,
+    split_point_table,
+    unify_id_types,
+)
 
 
 @dataclass(frozen=True)
 class KMeansResult:
-    """`labels` has each row's index in `centroids`. With `id_column`, `ids` has its id."""
+    """`labels` has each row's index in `centroids`. With `id_column`, `ids` has its id.
+
+    Both are in the order of the input's rows, except for files with `id_column`: join on `ids`.
+    """
 
     centroids: npt.NDArray[np.float32]
     labels: npt.NDArray[np.int32]
@@ -41,6 +52,7 @@ def pagerank(
     tolerance: float = 1e-6,
     teleport: Mapping[Any, float] | None = None,
     vertices: Iterable[Any] | None = None,
+    top: int | None = None,
     cluster: Location | None = None,
     progress: bool = True,
     **options: OptionValue,
@@ -48,10 +60,12 @@ def pagerank(
     """Return a table with the columns `id` and `rank`, highest rank first.
 
     `edges` is a pandas, Polars or Arrow table, which gives a result of its kind, or an array of
-    pairs, a path or a list of paths. `vertices` adds ids that no edge names. `options` are those
-    of `stagger pagerank`, such as undirected=True. Without `cluster` or STAGGER_CLUSTER, the job
-    runs on this machine.
+    pairs, a path or a list of paths. `vertices` adds ids that no edge names. `top` limits the
+    number of rows. `options` are those of `stagger pagerank`, such as undirected=True. Without
+    `cluster` or STAGGER_CLUSTER, the job runs on this machine.
     """
+    if top is not None and top < 1:
+        raise StaggerError("INVALID_INPUT", f"top must be at least 1, but is {top}")
     teleport = None if teleport is None else dict(teleport)
     side_ids = {
         name: convert_column(ids, name)
@@ -63,7 +77,7 @@ def pagerank(
         directory = Path(directory_name)
         codec = None
         if (location := _link_paths(edges, directory)) is not None:
-            options |= {"input": location, "columns": ",".join(map(str, columns or ())) or None}
+            options |= {"input": location, "columns": _join_names(columns)}
         else:
             source, target, *weights = select_columns(edges, columns, 3 if weighted else 2)
             source, target, *ids = unify_id_types([source, target, *side_ids.values()])
@@ -84,16 +98,17 @@ def pagerank(
             options["teleport"] = _write_table(file, data, ["id", "weight"])
         options["output_format"] = "parquet"
         _run_job("pagerank", directory, options, cluster, shows_progress=progress)
-        table = pq.read_table(directory / "output/ranks")
+        table = _read_sorted_ranks(directory / "output/ranks", top)
     ids = codec.decode_ids(table["id"]) if codec else table["id"]
-    ranks = pa.table({"id": ids, "rank": table["value"]})
-    return convert_like(ranks.take(pc.array_sort_indices(ranks["rank"], "descending")), edges)
+    return convert_like(pa.table({"id": ids, "rank": table["value"]}), edges)
 
 
 def kmeans(
     points: Any,
     k: int,
     *,
+    columns: str | Sequence[Any] | None = None,
+    id_column: Any = None,
     metric: Literal["euclidean", "cosine"] = "euclidean",
     max_rounds: int = 30,
     seed: int | None = None,
@@ -102,16 +117,24 @@ def kmeans(
     progress: bool = True,
     **options: OptionValue,
 ) -> KMeansResult:
-    """Cluster `points`: a 2-D array, a table of numbers, a path or a list of paths.
+    """Cluster `points`: a 2-D array, a pandas, Polars or Arrow table, a path or a list of paths.
 
-    `init` has `k` rows of initial centroids. `options` are those of `stagger kmeans`, such as
-    id_column="url". Without `cluster` or STAGGER_CLUSTER, the job runs on this machine.
+    `columns` selects one column of vectors, or several of numbers. `init` has `k` rows of initial
+    centroids. `options` are those of `stagger kmeans`, such as sample_per_cluster=256.
+    Without `cluster` or STAGGER_CLUSTER, the job runs on this machine.
     """
     options |= {"k": k, "metric": metric, "max_rounds": max_rounds, "seed": seed}
     with tempfile.TemporaryDirectory(prefix="stagger-") as directory_name:
         directory = Path(directory_name)
-        location = _link_paths(points, directory)
-        options["input"] = location or _write_array(directory / "points.npy", points)
+        ids = None
+        if (location := _link_paths(points, directory)) is not None:
+            options |= {"input": location, "columns": _join_names(columns), "id_column": id_column}
+        else:
+            if is_table(points):
+                points, ids = split_point_table(points, columns, id_column)
+            else:
+                options |= {"columns": _join_names(columns), "id_column": id_column}
+            options["input"] = _write_array(directory / "points.npy", points)
         if init is not None:
             options["init"] = _write_array(directory / "init.npy", init)
         has_ids = options.get("id_column") is not None
@@ -119,7 +142,7 @@ def kmeans(
         output = _run_job("kmeans", directory, options, cluster, shows_progress=progress)
         centroids = output.read_array("centroids")
         if not has_ids:
-            return KMeansResult(centroids, output.read_array("assignments"), None, output.job)
+            return KMeansResult(centroids, output.read_array("assignments"), ids, output.job)
         table = output.read_table("assignments")
     labels = table["value"].to_numpy(np.int32)
     return KMeansResult(centroids, labels, table["id"].to_numpy(), output.job)
@@ -139,6 +162,22 @@ def _run_job(
     arguments["output"] = str(directory / "output")
     run_command(name, arguments, shows_progress=shows_progress)
     return Output(directory / "output")
+
+
+def _read_sorted_ranks(directory: Path, top: int | None) -> Any:
+    """With `top`, holds only that many rows and one part in memory. Ties are sorted by id."""
+    sort_keys = [("value", "descending"), ("id", "ascending")]
+    if top is None:
+        return pq.read_table(directory).sort_by(sort_keys)
+    tables: list[Any] = []
+    for file in directory.glob("part-*"):
+        table = pa.concat_tables([*tables, pq.read_table(file)])
+        tables = [table.take(pc.sort_indices(table, sort_keys)[:top])]
+    return tables[0]
+
+
+def _join_names(columns: str | Sequence[Any] | None) -> str | None:
+    return columns if isinstance(columns, str | None) else ",".join(map(str, columns)) or None
 
 
 def _link_paths(source: Any, directory: Path) -> str | None:
@@ -179,7 +218,7 @@ def _write_array(file: Path, values: Any) -> str:
         raise StaggerError(
             "INVALID_INPUT",
             f"{file.stem} must be a 2-D array of numbers, but has the shape {array.shape} and the "
-            f"type {array.dtype}; for a column of vectors, pass numpy.stack(column)",
+            f"type {array.dtype}; for a list or column of vectors, pass numpy.stack(column)",
         )
     np.save(file, np.ascontiguousarray(array))
     return str(file)

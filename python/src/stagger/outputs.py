@@ -20,6 +20,7 @@ from stagger.status import JobStatus
 from stagger.storage import is_file, list_entries, read_file, read_file_version, translate_io_errors
 
 GENERATION_FILE = "_GENERATION"
+TOP_FILE = "top.tsv"
 PART_NAME = re.compile(r"(?P<id>part-\d+\.(?P<format>tsv|parquet))(?i:\.(gz|gzip|zst|zstd|bz2))?")
 LABEL_ALGORITHMS = ("kmeans", "assign")
 CODECS_BY_MAGIC = {
@@ -88,6 +89,15 @@ class Output:
         return frame
 
     @translate_io_errors()
+    def read_top(self, *, ids: Literal["auto", "string"] = "auto") -> pd.DataFrame:
+        """Read the highest ranks of an export with `top`, highest first, like a TSV table."""
+        with self._guard_read():
+            table = self._read_part(TOP_FILE)
+        if table is None:
+            raise StaggerError("NOT_FOUND", f"{self.location}/{TOP_FILE} is empty")
+        return _decode_tsv_table(table, parses_ids=ids != "string")
+
+    @translate_io_errors()
     def read_array(self, name: str) -> npt.NDArray[Any]:
         """Read an array such as `centroids` or `cluster-sizes`."""
         with self._guard_read():
@@ -121,6 +131,19 @@ class Output:
             raise StaggerError(
                 "CONFLICT",
                 f"{self.location} has the output_format {min(formats)!r}, not {output_format!r}. "
+                "Pass overwrite=True to export it again",
+            )
+
+    @translate_io_errors()
+    def check_top_count(self, top: int | None) -> None:
+        """Raise CONFLICT if `top` is set, and the output has another number of highest ranks."""
+        if top is None:
+            return
+        row_count = len(self.read_top()) if is_file(f"{self.location}/{TOP_FILE}") else 0
+        if row_count != min(top, self.job.metrics.get("vertexCount", top)):
+            raise StaggerError(
+                "CONFLICT",
+                f"{self.location} has {row_count} rows in {TOP_FILE}, but top is {top}. "
                 "Pass overwrite=True to export it again",
             )
 
