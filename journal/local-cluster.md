@@ -63,3 +63,26 @@ It gains 0.2 to 0.4 s; at 2 million points the ranges overlap. PageRank's gain c
 
 About 1 s lies outside the job: the JVM's 0.3 s, and the initializers of the credentials, Netty and Logback. Small k-means jobs at k = 2,000 wait for 57% of their
 iteration, against 35% at k = 10, which points at each round's reduce and model update in code that is not yet compiled.
+
+## Small graph jobs without C2
+
+The target is 1 s for 80,000 edges. On 4 cores of a busy 2.8 GHz Xeon, that took 3.75 s and 12 s of CPU time with the cache. In a profile of its first 2 s, the two compilers had half of all samples:
+the recorded profiles make the JVM compile every method that was hot for 6 million edges, and the job meanwhile runs profiled code.
+
+Whole commands at 6413e933 with the cache, alternating, three runs each and two for the larger input. The engine certified the ranks.
+
+| Options | 80,000 edges, s | CPU s | 5 million edges (68 MB), s |
+|---|---|--:|---|
+| None | 3.75 (3.72-4.13) | 11.7 | 5.16 (4.65-5.67) |
+| No replay of the profiles | 2.77 (2.46-2.88) | 8.4 | |
+| Only C1 | 2.11 (2.08-2.12) | 5.4 | |
+| **Both** | 1.98 (1.73-2.01) | 4.9 | 3.05 (3.01-3.08) |
+| Both, with 5 and 15 times the thresholds | 2.06, 2.25 | 4.8, 5.0 | |
+
+The launch script selects both for a built-in graph job on less than 16 MiB of local files. A running JVM cannot change its tiers, and 100 million edges need the replay, so a limit on the size is unavoidable.
+It is a quarter of the largest size that won, which leaves room for compressed input and for more cores. The crossover was not measured. A small graph with thousands of rounds may lose.
+
+k-means keeps both compilers, since only C2 compiles vector code. Without the replay it gained 0.3 s of 3.8 and of 5.0, with overlapping ranges.
+
+**What remains** is flat. By class initialization times of one run of 1.9 s: 0.4 s until `main` (the script, and loading the cache), 0.6 s until the job starts (credentials, TLS, Netty), 0.5 s of import and 0.4 s of iteration.
+Reaching 1 s on such cores needs a path without a cluster, or a resident process.

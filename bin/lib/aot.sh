@@ -41,7 +41,7 @@ select_aot_options() {
 # Creates the caches of a cluster's workers, coordinators and clients.
 create_aot_caches() {
   if claim_cache_directory "$aot_directory"; then
-    echo "Recording classes and profiles for faster starts (once for each build)" >&2
+    echo "Recording JVM caches, once for each build. That takes about a minute; STAGGER_SKIP_CDS=1 skips it." >&2
     create_caches "$aot_directory" train_cluster
     select_aot_options
   fi

@@ -88,6 +88,31 @@ class InstallationStateTest {
     assertThat(runBash(script, variable)).contains("sun.jnu.encoding = UTF-8");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "pagerank --input small/part, true",
+    "wcc --local --input=small --output large, true",
+    "pagerank --input large, false",
+    "pagerank --input links, false",
+    "pagerank --input s3://bucket/small, false",
+    "pagerank --dataset small, false",
+    "kmeans --input small, false"
+  })
+  void onlyAGraphJobOnSmallLocalFilesCountsAsSmall(String arguments, boolean expected)
+      throws IOException {
+    String script =
+        """
+        source "$1/bin/lib/small-job.sh"
+        cd "$2"
+        mkdir small large links
+        truncate -s 9M small/part large/part-{0,1}
+        ln -s ../large links
+        is_small_graph_job $3 && echo true || echo false
+        """;
+
+    assertThat(runBash(script, arguments)).isEqualToIgnoringNewLines(Boolean.toString(expected));
+  }
+
   @Test
   void stopFindsTheNodesOfAMovedDirectory() throws IOException {
     Path original = directory.resolve("original");
