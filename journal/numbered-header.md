@@ -53,3 +53,9 @@ The header of a data frame whose first rows have the vertex 0 or 1 is still read
 Of 30 further files, a space-separated header `0 1` and the header `0` of a pandas series were read as data. Both now follow the rule for tabs.
 That refuses a valid file whose first ids are isolated, until it gets `--header false`. A header of other integers, such as `2019<TAB>2020`, was still
 an edge, on the guess that no sample can tell it from one. [first-row-evidence.md](first-row-evidence.md) shows that one can.
+
+## Hadoop's Snappy text
+
+The sample `hadoop-snappy-text` has two parts of a sorted edge list, and the first starts with `0,1`. It stays refused, and `--header false` gives its expected ranks (L1 distance 9e-9).
+The codec looked like evidence, since pandas cannot write it. But Spark's `textFile(csv).saveAsTextFile(codec)` copies pandas' header into the first part only, which gives the same rows in the same parts.
+Spark's own header for the columns `0` and `1` is in every part, so a single part is ambiguous too. These were reasoned from the writers' behaviour, not run.
