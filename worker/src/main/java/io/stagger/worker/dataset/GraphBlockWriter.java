@@ -4,147 +4,283 @@ import static io.stagger.worker.dataset.GraphBlock.FLOAT64;
 import static io.stagger.worker.dataset.GraphBlock.INT16;
 import static io.stagger.worker.dataset.GraphBlock.INT32;
 
+import io.stagger.api.graph.VertexIds;
 import io.stagger.worker.dataset.BlockHeader.Section;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.shorts.ShortArrays;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one unit as graph block 2. A counting sort orders the near edges, and treats all far ones
- * as one more row, which {@link FarRows} then orders. Both are stable, so a row keeps the input
- * order.
+ * Encodes units as graph block 2, one after another, and reuses its arrays: 4 bytes a near edge, 20
+ * a far edge and 24 a vertex. A counting sort orders the near edges, and a radix sort the far ones.
+ * Both are stable, so a row keeps the input order, and equal input gives equal bytes.
  */
 public final class GraphBlockWriter {
-  private final UnitEdges edges;
-  private final int vertexCount;
-  private final int[] outDegrees;
+  private final PairSorter sorter = new PairSorter();
 
-  /** The start of each near row, then the near edge count, then the edge count. */
-  private final int[] offsets;
+  private long firstVertex;
+  private int vertexCount;
+  private boolean weighted;
+  private int[] outDegrees = IntArrays.EMPTY_ARRAY;
 
-  /** The near row of each edge, or the vertex count if the edge is far. */
-  private final int[] rows;
+  /** The length of each near row, from index 2. The sort turns them into offsets from index 0. */
+  private int[] rowOffsets = IntArrays.EMPTY_ARRAY;
 
-  private GraphBlockWriter(UnitEdges edges) {
-    this.edges = edges;
-    vertexCount = edges.ids().getCount();
-    outDegrees = new int[vertexCount];
-    offsets = new int[vertexCount + 2];
-    rows = new int[edges.edgeCount()];
-  }
+  // The near edges in input order. A run is a source, and the end of its consecutive edges.
+  private int runCount;
+  private int[] runSources = IntArrays.EMPTY_ARRAY;
+  private int[] runEnds = IntArrays.EMPTY_ARRAY;
+  private int nearCount;
+  private short[] nearDifferences = ShortArrays.EMPTY_ARRAY;
+  private double[] nearWeights = DoubleArrays.EMPTY_ARRAY;
+  private short[] sortedDifferences = ShortArrays.EMPTY_ARRAY;
 
-  /**
-   * Returns the block of {@code edges}, in one segment of {@code allocator}. Equal input gives
-   * equal bytes. Temporary arrays take 6 bytes an edge, 20 more a far edge, and 12 a vertex.
-   */
+  private int farCount;
+  private long[] farTargets = LongArrays.EMPTY_ARRAY;
+  private int[] farSources = IntArrays.EMPTY_ARRAY;
+  private double[] farWeights = DoubleArrays.EMPTY_ARRAY;
+
+  /** Returns the block of {@code edges}, in one segment of {@code allocator}. */
   public static MemorySegment encodeBlock(UnitEdges edges, SegmentAllocator allocator) {
     edges.checkBounds();
-    GraphBlockWriter writer = new GraphBlockWriter(edges);
-    writer.countEdges();
-    return writer.writeBlock(writer.sortFarEdges(), allocator);
+    GraphBlockWriter writer = new GraphBlockWriter();
+    writer.startUnit(
+        edges.firstVertex(), edges.ids().getCount(), edges.edgeCount(), edges.weights() != null);
+    int[] sources = new int[1024];
+    int[] offsets = new int[sources.length + 1];
+    for (int edge = 0; edge < edges.edgeCount(); ) {
+      int count = 0;
+      for (offsets[0] = edge; count < sources.length && edge < edges.edgeCount(); count++) {
+        sources[count] = edges.sources()[edge];
+        do {
+          edge++;
+        } while (edge < edges.edgeCount() && edges.sources()[edge] == sources[count]);
+        offsets[count + 1] = edge;
+      }
+      writer.addRuns(sources, offsets, 0, count, edges.targets(), edges.weights());
+    }
+    return writer.finishUnit(edges.ids(), allocator);
   }
 
-  /** Returns the far row count of a {@code block} of {@link #encodeBlock}, from its header. */
+  /** Returns the far row count of a {@code block} of this class, from its header. */
   public static int readFarRowCount(MemorySegment block) {
     return BlockHeader.readHeader(block).farRowCount();
   }
 
-  static void accumulateCounts(int[] counts) {
-    for (int index = 1; index < counts.length; index++) {
-      counts[index] += counts[index - 1];
+  static void accumulateCounts(int[] counts, int length) {
+    for (int index = 1, sum = counts[0]; index < length; index++) {
+      sum += counts[index];
+      counts[index] = sum;
     }
   }
 
-  private void countEdges() {
-    int[] sources = edges.sources();
-    long[] targets = edges.targets();
-    long firstVertex = edges.firstVertex();
-    for (int edge = 0; edge < rows.length; edge++) {
-      long row = targets[edge] - firstVertex;
-      // A mask, because near and far edges alternate at random.
-      long span = (sources[edge] - row - Short.MIN_VALUE) >>> Short.SIZE;
-      int farMask = (int) ((row | (vertexCount - 1 - row) | -span) >> 63);
-      int storedRow = ((int) row & ~farMask) | (vertexCount & farMask);
-      rows[edge] = storedRow;
-      offsets[storedRow + 1]++;
-      outDegrees[sources[edge]]++;
-    }
-    accumulateCounts(offsets);
+  /** Starts a unit with at most {@code edgeCount} edges, and discards an unfinished one. */
+  public void startUnit(long firstVertex, int vertexCount, int edgeCount, boolean weighted) {
+    this.firstVertex = firstVertex;
+    this.vertexCount = vertexCount;
+    this.weighted = weighted;
+    runCount = 0;
+    nearCount = 0;
+    farCount = 0;
+    outDegrees = IntArrays.grow(outDegrees, vertexCount, 0);
+    Arrays.fill(outDegrees, 0, vertexCount, 0);
+    rowOffsets = IntArrays.grow(rowOffsets, vertexCount + 2, 0);
+    Arrays.fill(rowOffsets, 0, vertexCount + 2, 0);
+    nearDifferences = ShortArrays.grow(nearDifferences, edgeCount, 0);
   }
 
-  private int getFarEdgeCount() {
-    return rows.length - offsets[vertexCount];
+  /**
+   * Adds the runs from {@code fromRun} to {@code toRun}, exclusive. This is fastest if nearly all
+   * of their edges are near, or nearly all are far.
+   *
+   * @param sources the local index of each run's source
+   * @param offsets the first of {@code targets} and {@code weights} of each run, and their end
+   * @param targets global indexes
+   * @param weights ignored unless the unit is weighted
+   */
+  public void addRuns(
+      int[] sources,
+      int[] offsets,
+      int fromRun,
+      int toRun,
+      long[] targets,
+      double @Nullable [] weights) {
+    int edgeCount = offsets[toRun] - offsets[fromRun];
+    runSources = IntArrays.grow(runSources, runCount + toRun - fromRun);
+    runEnds = IntArrays.grow(runEnds, runCount + toRun - fromRun);
+    farTargets = LongArrays.grow(farTargets, farCount + edgeCount);
+    farSources = IntArrays.grow(farSources, farCount + edgeCount);
+    if (weighted && weights != null) {
+      splitWeights(sources, offsets, fromRun, toRun, targets, weights);
+    }
+    splitEdges(sources, offsets, fromRun, toRun, targets);
   }
 
-  /** The value of a far edge is its input index if it has a weight, and otherwise its source. */
-  private FarRows sortFarEdges() {
-    int farCount = getFarEdgeCount();
-    int[] values = new int[farCount + 1];
-    for (int edge = 0, count = 0; edge < rows.length; edge++) {
-      values[count] = edge;
-      count += (vertexCount - 1 - rows[edge]) >>> 31;
+  /** Counts the edges so far whose target is outside an interval that contains this unit. */
+  public long countEdgesOutside(long fromVertex, long toVertex) {
+    long count = 0;
+    for (int edge = 0; edge < farCount; edge++) {
+      count += ((farTargets[edge] - fromVertex) | (toVertex - 1 - farTargets[edge])) >>> 63;
     }
-    long[] targets = new long[farCount];
-    boolean weighted = edges.weights() != null;
-    for (int index = 0; index < farCount; index++) {
-      int edge = values[index];
-      targets[index] = edges.targets()[edge];
-      values[index] = weighted ? edge : edges.sources()[edge];
-    }
-    return FarRows.sortEdges(targets, values, farCount);
+    return count;
   }
 
-  private MemorySegment writeBlock(FarRows farRows, SegmentAllocator allocator) {
-    MemorySegment targetBytes = farRows.targetBytes();
-    MemorySegment idBytes = IdCodec.encodeIds(edges.ids());
+  /** Returns the block, in one segment of {@code allocator}. */
+  public MemorySegment finishUnit(VertexIds ids, SegmentAllocator allocator) {
+    sortFarEdges();
+    int farRowCount = markFarRows();
+    Varints.Writer targetWriter = new Varints.Writer();
+    for (int row = 0; row < farRowCount; row++) {
+      targetWriter.writeVarint(farTargets[row] - (row == 0 ? 0 : farTargets[row - 1]));
+    }
+    MemorySegment targetBytes = targetWriter.toSegment();
+    MemorySegment idBytes = IdCodec.encodeIds(ids);
     BlockHeader header =
         new BlockHeader(
-            edges.weights() != null,
-            edges.firstVertex(),
+            weighted,
+            firstVertex,
             vertexCount,
-            offsets[vertexCount],
-            getFarEdgeCount(),
-            farRows.rowCount(),
+            nearCount,
+            farCount,
+            farRowCount,
             (int) targetBytes.byteSize(),
             (int) idBytes.byteSize());
     MemorySegment block = allocator.allocate(header.computeBlockBytes()).fill((byte) 0);
     header.writeHeader(block);
-    copyInts(offsets, header.sliceSection(block, Section.NEAR_OFFSETS));
-    MemorySegment nearSources = header.sliceSection(block, Section.NEAR_SOURCES);
-    MemorySegment.copy(sortNearSources(), 0, nearSources, INT16, 0, offsets[vertexCount]);
-    double[] weights = edges.weights();
-    if (weights != null) {
-      writeWeights(weights, farRows.values(), header.sliceSection(block, Section.WEIGHTS));
+    accumulateCounts(rowOffsets, vertexCount + 2);
+    if (weighted) {
+      writeWeights(header.sliceSection(block, Section.WEIGHTS));
     }
-    copyInts(farRows.values(), header.sliceSection(block, Section.FAR_SOURCES));
+    sortNearEdges();
+    copyInts(rowOffsets, header.sliceSection(block, Section.NEAR_OFFSETS));
+    MemorySegment nearSources = header.sliceSection(block, Section.NEAR_SOURCES);
+    MemorySegment.copy(sortedDifferences, 0, nearSources, INT16, 0, nearCount);
+    copyInts(farSources, header.sliceSection(block, Section.FAR_SOURCES));
     copyInts(outDegrees, header.sliceSection(block, Section.OUT_DEGREES));
     header.sliceSection(block, Section.FAR_TARGETS).copyFrom(targetBytes);
     header.sliceSection(block, Section.IDS).copyFrom(idBytes);
     return block;
   }
 
-  /** Returns the near sources in stored order. The far edges write to the rest of the array. */
-  private short[] sortNearSources() {
-    int[] sources = edges.sources();
-    int[] cursors = offsets.clone();
-    short[] differences = new short[rows.length];
-    for (int edge = 0; edge < rows.length; edge++) {
-      differences[cursors[rows[edge]]++] = (short) (sources[edge] - rows[edge]);
-    }
-    return differences;
+  private static boolean isNear(int source, long row, int vertexCount) {
+    return Long.compareUnsigned(row, vertexCount) < 0
+        && source - (int) row == (short) (source - (int) row);
   }
 
-  /** Also replaces the input index in each of {@code farValues} by the source of that edge. */
-  private void writeWeights(double[] weights, int[] farValues, MemorySegment section) {
-    int[] cursors = offsets.clone();
-    for (int edge = 0; edge < rows.length; edge++) {
-      section.setAtIndex(FLOAT64, cursors[rows[edge]]++, weights[edge]);
+  private void splitEdges(int[] sources, int[] offsets, int fromRun, int toRun, long[] targets) {
+    // The compiler keeps local copies in registers.
+    long first = firstVertex;
+    int rowCount = vertexCount;
+    int[] rowLengths = rowOffsets;
+    short[] differences = nearDifferences;
+    int near = nearCount;
+    int far = farCount;
+    for (int run = fromRun, edge = offsets[run]; run < toRun; run++) {
+      int source = sources[run];
+      int end = offsets[run + 1];
+      int firstNear = near;
+      outDegrees[source] += end - edge;
+      for (; edge != end; edge++) {
+        long row = targets[edge] - first;
+        if (isNear(source, row, rowCount)) {
+          differences[near++] = (short) (source - (int) row);
+          rowLengths[(int) row + 2]++;
+        } else {
+          farTargets[far] = row + first;
+          farSources[far++] = source;
+        }
+      }
+      runSources[runCount] = source;
+      runEnds[runCount] = near;
+      runCount += (firstNear - near) >>> 31;
     }
-    long nearCount = offsets[vertexCount];
-    for (int index = 0; index < getFarEdgeCount(); index++) {
-      int edge = farValues[index] & Integer.MAX_VALUE;
-      section.setAtIndex(FLOAT64, nearCount + index, weights[edge]);
-      farValues[index] = (farValues[index] & Integer.MIN_VALUE) | edges.sources()[edge];
+    nearCount = near;
+    farCount = far;
+  }
+
+  private void splitWeights(
+      int[] sources, int[] offsets, int fromRun, int toRun, long[] targets, double[] weights) {
+    int near = nearCount;
+    int far = farCount;
+    for (int run = fromRun; run < toRun; run++) {
+      for (int edge = offsets[run]; edge < offsets[run + 1]; edge++) {
+        if (isNear(sources[run], targets[edge] - firstVertex, vertexCount)) {
+          nearWeights = DoubleArrays.grow(nearWeights, near + 1);
+          nearWeights[near++] = weights[edge];
+        } else {
+          farWeights = DoubleArrays.grow(farWeights, far + 1);
+          farWeights[far++] = weights[edge];
+        }
+      }
     }
+  }
+
+  private void sortFarEdges() {
+    if (!weighted) {
+      sorter.sortPairs(farTargets, farSources, farCount);
+      return;
+    }
+    int[] order = new int[farCount];
+    Arrays.setAll(order, edge -> edge);
+    sorter.sortPairs(farTargets, order, farCount);
+    double[] weights = farWeights;
+    farWeights = new double[farCount];
+    Arrays.setAll(farWeights, edge -> weights[order[edge]]);
+    Arrays.setAll(order, edge -> farSources[order[edge]]);
+    farSources = order;
+  }
+
+  /**
+   * Sets the sign bit of each row's last source, moves the rows' targets to the start of {@link
+   * #farTargets}, and returns their count. Has no branch on the unpredictable end of a row.
+   */
+  private int markFarRows() {
+    if (farCount == 0) {
+      return 0;
+    }
+    long[] targets = farTargets;
+    int[] sources = farSources;
+    int lastRow = 0;
+    long target = targets[0];
+    for (int edge = 1; edge < farCount; edge++) {
+      int startsRow = (int) ((target - targets[edge]) >>> 63);
+      target = targets[edge];
+      sources[edge - 1] |= startsRow << 31;
+      lastRow += startsRow;
+      targets[lastRow] = target;
+    }
+    sources[farCount - 1] |= Integer.MIN_VALUE;
+    return lastRow + 1;
+  }
+
+  private void sortNearEdges() {
+    sortedDifferences = ShortArrays.grow(sortedDifferences, nearCount, 0);
+    short[] input = nearDifferences;
+    short[] output = sortedDifferences;
+    int[] cursors = rowOffsets;
+    for (int run = 0, edge = 0; run < runCount; run++) {
+      int base = runSources[run] + 1;
+      for (int end = runEnds[run]; edge != end; edge++) {
+        short difference = input[edge];
+        output[cursors[base - difference]++] = difference;
+      }
+    }
+  }
+
+  private void writeWeights(MemorySegment section) {
+    int[] cursors = Arrays.copyOfRange(rowOffsets, 1, vertexCount + 1);
+    for (int run = 0, edge = 0; run < runCount; run++) {
+      for (; edge != runEnds[run]; edge++) {
+        int row = runSources[run] - nearDifferences[edge];
+        section.setAtIndex(FLOAT64, cursors[row]++, nearWeights[edge]);
+      }
+    }
+    MemorySegment.copy(farWeights, 0, section, FLOAT64, (long) Double.BYTES * nearCount, farCount);
   }
 
   private static void copyInts(int[] values, MemorySegment section) {

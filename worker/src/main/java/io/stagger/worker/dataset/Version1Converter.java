@@ -78,7 +78,7 @@ public final class Version1Converter {
     for (int row : rows) {
       offsets[row + 1]++;
     }
-    GraphBlockWriter.accumulateCounts(offsets);
+    GraphBlockWriter.accumulateCounts(offsets, offsets.length);
     int[] cursors = offsets.clone();
     int[] storedEdges = new int[rows.length];
     for (int edge = 0; edge < rows.length; edge++) {

@@ -1,16 +1,20 @@
 package io.stagger.worker.graphimport.phases;
 
+import io.stagger.api.graph.VertexIds;
 import io.stagger.worker.dataset.GraphBlockWriter;
 import io.stagger.worker.dataset.StoredGraphMetadata;
-import io.stagger.worker.dataset.UnitEdges;
 import io.stagger.worker.graphimport.ImportSettings;
+import io.stagger.worker.graphimport.pieces.PageCodec;
 import io.stagger.worker.graphimport.pieces.PieceReader;
 import io.stagger.worker.graphimport.pieces.PieceWriter;
+import io.stagger.worker.graphimport.pieces.ScratchPool;
 import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Phase;
+import io.stagger.worker.pipeline.Piece;
 import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.TaskContext;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,11 +24,21 @@ import java.util.Map;
 final class BuildPhase implements Phase {
   private final RangePlan plan;
   private final ImportSettings settings;
+  private final RangePages pages;
+  private final int[] storedPageFlags;
   private final UnitCut cut;
   private final Map<String, Double> metrics;
+  private final ScratchPool<UnitReader> readers = new ScratchPool<>(UnitReader::new);
 
-  BuildPhase(RangePlan plan, UnitCut cut, Map<String, Double> metrics) {
+  BuildPhase(
+      RangePlan plan,
+      RangePages pages,
+      int[] storedPageFlags,
+      UnitCut cut,
+      Map<String, Double> metrics) {
     this.plan = plan;
+    this.pages = pages;
+    this.storedPageFlags = storedPageFlags;
     this.cut = cut;
     this.metrics = metrics;
     settings = plan.getSettings();
@@ -40,9 +54,16 @@ final class BuildPhase implements Phase {
     return cut.getUnitCount();
   }
 
+  /** The slices, then the table, the far numbers and the pages of each of their ranges. */
   @Override
   public List<InputRange> listInputs(int task) {
-    return new UnitReader(plan, cut, task).listInputs();
+    List<InputRange> inputs = new ArrayList<>(cut.listSlices(task));
+    for (int range = cut.firstRanges()[task]; range < cut.getEndRange(task); range++) {
+      inputs.add(InputRange.ofTask(ResolvePhase.NAME, ResolvePhase.VERTEX_BY_NUMBER, range));
+      inputs.add(InputRange.ofTask(CollectPhase.NAME, CollectPhase.FAR_NUMBERS, range));
+      inputs.addAll(listPageInputs(range));
+    }
+    return inputs;
   }
 
   @Override
@@ -52,26 +73,7 @@ final class BuildPhase implements Phase {
 
   @Override
   public byte[] runTask(int task, TaskContext context) {
-    UnitEdges edges = new UnitReader(plan, cut, task).readEdges(context);
-    MemorySegment block =
-        GraphBlockWriter.encodeBlock(
-            edges,
-            (byteCount, _) -> {
-              new SizeLimits(settings).checkBlockBytes(byteCount, edges.ids(), edges.edgeCount());
-              return MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)]);
-            });
-    context.storeBlock(GraphPipeline.GRAPH_ROLE, task, block);
-    // The edges between workers are those of an even division of consecutive units.
-    int workerCount = settings.workerCount();
-    long worker = (long) task * workerCount / getTaskCount();
-    int firstUnit = (int) Math.ceilDiv(worker * getTaskCount(), workerCount);
-    int endUnit = (int) Math.ceilDiv((worker + 1) * getTaskCount(), workerCount);
-    long[] counts = {
-      GraphBlockWriter.readFarRowCount(block),
-      countEdgesOutside(edges, task, task + 1),
-      countEdgesOutside(edges, firstUnit, endUnit)
-    };
-    return new PieceWriter().writeLongArray(counts).toByteArray();
+    return readers.useObject(reader -> buildUnit(task, reader, context));
   }
 
   @Override
@@ -107,14 +109,46 @@ final class BuildPhase implements Phase {
     return metrics;
   }
 
-  private long countEdgesOutside(UnitEdges edges, int firstUnit, int endUnit) {
-    long firstVertex = cut.firstVertices()[firstUnit];
-    long lastVertex = cut.firstVertices()[endUnit] - 1;
-    long[] targets = edges.targets();
-    long count = 0;
-    for (int edge = 0; edge < edges.edgeCount(); edge++) {
-      count += ((targets[edge] - firstVertex) | (lastVertex - targets[edge])) >>> 63;
+  private List<InputRange> listPageInputs(int range) {
+    return storedPageFlags[range] == 0
+        ? pages.listInputs(range)
+        : List.of(InputRange.ofTask(CollectPhase.NAME, CollectPhase.PAGES, range));
+  }
+
+  private byte[] buildUnit(int unit, UnitReader reader, TaskContext context) {
+    int input = cut.listSlices(unit).size();
+    VertexIds ids = reader.startUnit(plan, cut, unit, PageCodec.listPieces(context, 0, input));
+    for (int range = cut.firstRanges()[unit]; range < cut.getEndRange(unit); range++) {
+      int endInput = input + 2 + listPageInputs(range).size();
+      List<Piece> pieces = PageCodec.listPieces(context, input + 2, endInput);
+      List<Piece> farNumbers = context.getPieces(input + 1);
+      if (!farNumbers.isEmpty()) {
+        reader.addRange(
+            context.getPieces(input).getFirst(),
+            storedPageFlags[range] == 0 ? pages.selectPages(range, pieces) : pieces,
+            farNumbers);
+      }
+      input = endInput;
     }
-    return count;
+    // The edges between workers are those of an even division of consecutive units.
+    int workerCount = settings.workerCount();
+    long worker = (long) unit * workerCount / getTaskCount();
+    int firstUnit = (int) Math.ceilDiv(worker * getTaskCount(), workerCount);
+    int endUnit = (int) Math.ceilDiv((worker + 1) * getTaskCount(), workerCount);
+    long[] firstVertices = cut.firstVertices();
+    long unitCutCount =
+        reader.writer.countEdgesOutside(firstVertices[unit], firstVertices[unit + 1]);
+    long workerCutCount =
+        reader.writer.countEdgesOutside(firstVertices[firstUnit], firstVertices[endUnit]);
+    MemorySegment block =
+        reader.writer.finishUnit(
+            ids,
+            (byteCount, _) -> {
+              new SizeLimits(settings).checkBlockBytes(byteCount, ids, reader.getEdgeCount());
+              return MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)]);
+            });
+    context.storeBlock(GraphPipeline.GRAPH_ROLE, unit, block);
+    long[] counts = {GraphBlockWriter.readFarRowCount(block), unitCutCount, workerCutCount};
+    return new PieceWriter().writeLongArray(counts).toByteArray();
   }
 }

@@ -1,26 +1,23 @@
 package io.stagger.worker.graphimport.phases;
 
-import static io.stagger.worker.graphimport.pieces.IntegerIdPool.INTEGERS;
-
-import io.stagger.worker.graphimport.pieces.EdgeRuns;
 import io.stagger.worker.graphimport.pieces.IdPool;
-import io.stagger.worker.graphimport.pieces.IdTable;
 import io.stagger.worker.graphimport.pieces.PageCodec;
-import io.stagger.worker.graphimport.pieces.Permutations;
 import io.stagger.worker.graphimport.pieces.PieceWriter;
+import io.stagger.worker.graphimport.pieces.ScratchPool;
 import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Phase;
 import io.stagger.worker.pipeline.Piece;
 import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.TaskContext;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
- * Orders the edges of one range by source, replaces each id by its <em>number</em> among the task's
- * distinct ids, and requests each of those once from its id range, its own included.
+ * Gives each id of one range's edges a <em>number</em>, and requests it once from its id range, its
+ * own included. Sorted pages of dense ids stay as they are. Others become such pages, of numbers.
  *
  * <p>If the vertices were reordered, the task's sources belong to any id range. Their requests are
  * then <em>claims</em>, which state the index that the source has in this range.
@@ -31,39 +28,27 @@ final class CollectPhase implements Phase {
   /** For each id range: an id array, then for each id its claimed index plus 1, or 0. */
   static final int REQUESTS = 0;
 
-  /** For each chunk of {@link #CHUNK_EDGE_COUNT} edges: their count and the targets' numbers. */
-  static final int TARGETS = 1;
+  /** The pages for {@link BuildPhase}, unless it can read the parsed ones. */
+  static final int PAGES = 1;
+
+  /** For each page, the numbers of its far targets. */
+  static final int FAR_NUMBERS = 2;
 
   /**
-   * The id array of the claimed vertices, and the array of the numbers in the order of the
-   * requests. Then three arrays with each source's number, its out-degree, and the work of its
-   * rows.
+   * The id array of the claimed vertices, and the count and deltas of the numbers in the order of
+   * the requests. Then the {@link IdNumbering}'s interval offset, number count, first source number
+   * and array of source sizes, and the array of the work of the sources' rows.
    */
-  static final int SOURCES = 2;
-
-  /** For each chunk of a weighted graph, its weights. */
-  static final int WEIGHTS = 3;
-
-  static final int CHUNK_EDGE_COUNT = 1 << 13;
-
-  /** The number of each source and of each edge's target, and the id with each number. */
-  private record NumberedIds(int[] sources, int[] targets, long[] ids) {
-    /** Also releases the targets of {@code runs}. */
-    static NumberedIds numberIds(EdgeRuns runs) {
-      IdTable table = new IdTable(runs.runCount + runs.getEdgeCount() / 8);
-      int[] targets = table.addIds(runs.targets, runs.getEdgeCount());
-      runs.targets = new long[0];
-      return new NumberedIds(table.addIds(runs.sources, runs.runCount), targets, table.listIds());
-    }
-  }
+  static final int SOURCES = 3;
 
   private final RangePlan plan;
-  private final IntFunction<List<InputRange>> pages;
+  private final RangePages pages;
   private final boolean claimsSources;
+  private final ScratchPool<IdNumbering> numberings = new ScratchPool<>(IdNumbering::new);
 
   private CollectPhase(RangePlan plan, IntFunction<List<InputRange>> pages, boolean claimsSources) {
     this.plan = plan;
-    this.pages = pages;
+    this.pages = new RangePages(plan, pages);
     this.claimsSources = claimsSources;
   }
 
@@ -89,54 +74,12 @@ final class CollectPhase implements Phase {
 
   @Override
   public List<InputRange> listInputs(int task) {
-    return pages.apply(task);
+    return pages.listInputs(task);
   }
 
   @Override
   public byte[] runTask(int task, TaskContext context) {
-    IdPool pool = plan.createPool();
-    EdgeRuns runs = readOrderedRuns(task, pool, context);
-    checkOutDegrees(runs, pool);
-    writeWeights(runs, context);
-    NumberedIds numbered = NumberedIds.numberIds(runs);
-    int[] targets = numbered.targets;
-    int[] sources = numbered.sources;
-    long[] ids = numbered.ids;
-    writeTargets(targets, context);
-    int[] order = pool.computeOrder(ids, ids.length);
-    long[] sortedIds = Permutations.gatherLongs(ids, order);
-    int[] rangeOffsets = plan.readRanges(pool).findOffsets(sortedIds);
-    int claimedCount = claimsSources ? runs.runCount : 0;
-    int[] claims = new int[ids.length];
-    for (int run = 0; run < claimedCount; run++) {
-      claims[sources[run]] = run + 1;
-    }
-    writeRequests(sortedIds, Permutations.gatherInts(claims, order), rangeOffsets, pool, context);
-
-    int[] vertices =
-        claimsSources
-            ? sources
-            : Arrays.copyOfRange(order, rangeOffsets[task], rangeOffsets[task + 1]);
-    RemoteRowEstimator estimator =
-        new RemoteRowEstimator(plan, runs.offsets, sources, targets, ids.length);
-    long[] rowWork = estimator.computeWorkBySource(vertices);
-    long[] claimedIds = Arrays.copyOf(runs.sources, claimedCount);
-    int[] degrees = new int[runs.runCount];
-    Arrays.setAll(degrees, runs::getDegree);
-    PieceWriter writer = new PieceWriter();
-    pool.writeIdArray(claimedIds, writer);
-    writer
-        .writeIntArray(order)
-        .writeIntArray(sources)
-        .writeIntArray(degrees)
-        .writeLongArray(rowWork);
-    writer.flushPiece(context, SOURCES, 0);
-    return writer
-        .writeNumber(claimedCount)
-        .writeNumber(Arrays.stream(claimedIds).map(pool::getTextLength).sum())
-        .writeNumber(estimator.getRowCount())
-        .writeNumber(Arrays.stream(rowWork).sum())
-        .toByteArray();
+    return numberings.useObject(numbering -> collectRange(task, numbering, context));
   }
 
   @Override
@@ -146,7 +89,7 @@ final class CollectPhase implements Phase {
 
   @Override
   public Step planNextStep(byte[] result) {
-    return new IndexPhase(plan, RangeTotals.decode(result));
+    return new IndexPhase(plan, pages, RangeTotals.decode(result));
   }
 
   @Override
@@ -154,47 +97,97 @@ final class CollectPhase implements Phase {
     return Map.of("edgeCount", (double) plan.edgeCount());
   }
 
-  private EdgeRuns readOrderedRuns(int task, IdPool pool, TaskContext context) {
-    List<Piece> pieces = PageCodec.listPieces(context, 0, listInputs(task).size());
-    EdgeRuns runs = new PageCodec(pool).readPages(pieces, plan.getSettings().weighted());
-    return claimsSources
-        ? runs.reorderRuns(INTEGERS.computeOrder(runs.keys, runs.runCount))
-        : runs.groupBySource(pool);
+  private byte[] collectRange(int range, IdNumbering numbering, TaskContext context) {
+    IdPool pool = plan.createPool();
+    boolean weighted = plan.getSettings().weighted();
+    List<Piece> pieces =
+        pages.selectPages(range, PageCodec.listPieces(context, 0, listInputs(range).size()));
+    RankedEdges ranked = null;
+    if (claimsSources) {
+      ranked = RankedEdges.rankInKeyOrder(pieces, pool, weighted);
+    } else if (!IdNumbering.isDense(pieces)) {
+      ranked = RankedEdges.rankInIdOrder(pieces, pool, weighted);
+    }
+    pieces = ranked == null ? pieces : ranked.pages();
+    boolean storesPages = ranked != null || !plan.hasSegmentMap();
+    for (int index = 0; storesPages && index < pieces.size(); index++) {
+      Piece page = pieces.get(index);
+      context.writePiece(PAGES, 0, page.bytes(), page.offset(), page.length());
+    }
+    numbering.numberIds(pieces, weighted, RemoteRowEstimator.chooseWindowCount(plan));
+    writeFarNumbers(numbering, context);
+
+    int[] numbers = ranked == null ? numbering.listUsedNumbers() : ranked.numbers();
+    long[] sortedIds = ranked == null ? numbering.findIds(numbers) : ranked.sortedIds();
+    long[] claimedIds = ranked == null ? new long[0] : ranked.claimedIds();
+    int[] sourceSizes = numbering.listSourceSizes();
+    checkOutDegrees(sourceSizes, numbering.getFirstSourceNumber(), numbers, sortedIds, pool);
+    int[] offsets = plan.readRanges(pool).findOffsets(sortedIds);
+    writeRequests(sortedIds, numbers, claimedIds.length, offsets, pool, context);
+
+    boolean hasIdInterval = !claimsSources && offsets[range] < offsets[range + 1];
+    RemoteRowEstimator estimator =
+        new RemoteRowEstimator(
+            plan.options(),
+            numbering,
+            sourceSizes,
+            hasIdInterval ? numbers[offsets[range]] : 0,
+            hasIdInterval ? numbers[offsets[range + 1] - 1] + 1 : claimedIds.length);
+    PieceWriter writer = new PieceWriter();
+    pool.writeIdArray(claimedIds, writer);
+    writer
+        .writeNumber(numbers.length)
+        .writeIntDeltas(numbers)
+        .writeNumber(numbering.getIntervalOffset())
+        .writeNumber(numbering.getNumberCount())
+        .writeNumber(numbering.getFirstSourceNumber())
+        .writeIntArray(sourceSizes)
+        .writeIntArray(estimator.getRowWork())
+        .flushPiece(context, SOURCES, 0);
+    return writer
+        .writeNumber(claimedIds.length)
+        .writeNumber(Arrays.stream(claimedIds).map(pool::getTextLength).sum())
+        .writeNumber(estimator.getRowCount())
+        .writeNumber(Arrays.stream(estimator.getRowWork()).asLongStream().sum())
+        .writeNumber(storesPages ? 1 : 0)
+        .toByteArray();
   }
 
-  private void checkOutDegrees(EdgeRuns runs, IdPool pool) {
+  private void checkOutDegrees(
+      int[] sourceSizes, int firstSourceNumber, int[] numbers, long[] ids, IdPool pool) {
     SizeLimits limits = new SizeLimits(plan.getSettings());
     long maxDegree = limits.getMaxOutDegree();
-    for (int run = 0; run < runs.runCount; run++) {
-      if (runs.getDegree(run) > maxDegree) {
+    for (int offset = 0; offset < sourceSizes.length; offset++) {
+      if (sourceSizes[offset] - 1 > maxDegree) {
+        long id = ids[IntArrayList.wrap(numbers).indexOf(firstSourceNumber + offset)];
         throw limits.createDegreeFailure(
-            pool.formatId(runs.sources[run], plan.isUnsigned()), runs.getDegree(run), false);
+            pool.formatId(id, plan.isUnsigned()), sourceSizes[offset] - 1L, false);
       }
     }
   }
 
-  /** Also releases the weights, because one vertex may have far more edges than a range should. */
-  private static void writeWeights(EdgeRuns runs, TaskContext context) {
+  private static void writeFarNumbers(IdNumbering numbering, TaskContext context) {
     PieceWriter writer = new PieceWriter();
-    for (int from = 0; runs.weighted && from < runs.getEdgeCount(); from += CHUNK_EDGE_COUNT) {
+    IntArrayList offsets = numbering.pageFarOffsets;
+    for (int page = 0; page + 1 < offsets.size(); page++) {
       writer
-          .writeDoubles(runs.weights, from, Math.min(runs.getEdgeCount(), from + CHUNK_EDGE_COUNT))
-          .flushPiece(context, WEIGHTS, from / CHUNK_EDGE_COUNT);
-    }
-    runs.weights = new double[0];
-  }
-
-  private static void writeTargets(int[] targets, TaskContext context) {
-    PieceWriter writer = new PieceWriter();
-    for (int from = 0; from < targets.length; from += CHUNK_EDGE_COUNT) {
-      int to = Math.min(targets.length, from + CHUNK_EDGE_COUNT);
-      writer.writeNumber(to - from).writeInts(targets, from, to);
-      writer.flushPiece(context, TARGETS, from / CHUNK_EDGE_COUNT);
+          .writeInts(numbering.farNumbers, offsets.getInt(page), offsets.getInt(page + 1))
+          .flushPiece(context, FAR_NUMBERS, 0);
     }
   }
 
+  /** The number of a claimed id is its index in this range. */
   private static void writeRequests(
-      long[] sortedIds, int[] claims, int[] rangeOffsets, IdPool pool, TaskContext context) {
+      long[] sortedIds,
+      int[] numbers,
+      int claimedCount,
+      int[] rangeOffsets,
+      IdPool pool,
+      TaskContext context) {
+    int[] claims = new int[numbers.length];
+    for (int rank = 0; claimedCount > 0 && rank < claims.length; rank++) {
+      claims[rank] = (numbers[rank] + 1) & ((numbers[rank] - claimedCount) >> 31);
+    }
     PieceWriter writer = new PieceWriter();
     for (int range = 0; range + 1 < rangeOffsets.length; range++) {
       int from = rangeOffsets[range];

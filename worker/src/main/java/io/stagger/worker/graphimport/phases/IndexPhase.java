@@ -31,9 +31,11 @@ final class IndexPhase implements Phase {
   static final int VERTICES = 1;
 
   private final RangePlan plan;
+  private final RangePages pages;
   private final RangeTotals collected;
 
-  IndexPhase(RangePlan plan, RangeTotals collected) {
+  IndexPhase(RangePlan plan, RangePages pages, RangeTotals collected) {
+    this.pages = pages;
     this.plan = plan;
     this.collected = collected;
   }
@@ -65,7 +67,7 @@ final class IndexPhase implements Phase {
 
   @Override
   public Step planNextStep(byte[] result) {
-    return new ResolvePhase(plan, collected.addTotals(RangeTotals.decode(result)));
+    return new ResolvePhase(plan, pages, collected.addTotals(RangeTotals.decode(result)));
   }
 
   @Override
@@ -130,6 +132,7 @@ final class IndexPhase implements Phase {
           .writeNumber(Arrays.stream(unclaimedIds).map(pool::getTextLength).sum())
           .writeNumber(0)
           .writeNumber(plan.options().computeRowWork(0, receivedCount))
+          .writeNumber(0)
           .toByteArray();
     }
 

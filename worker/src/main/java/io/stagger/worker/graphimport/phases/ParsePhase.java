@@ -11,6 +11,7 @@ import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Phase;
 import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.TaskContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -81,6 +82,9 @@ final class ParsePhase implements Phase {
       return new Step.Completion(
           metadata.encode().array(), Map.of("vertexCount", 0.0, "edgeCount", 0.0));
     }
+    if (plan.hasSegmentMap()) {
+      return CollectPhase.createInIdOrder(plan, SegmentMap.listInputsByRange(plan)::get);
+    }
     if (plan.rangeCount() == 1 && !plan.reordersVertices()) {
       List<InputRange> allPages =
           Stream.of(PAGES, UNIFORM_PAGES)
@@ -99,6 +103,8 @@ final class ParsePhase implements Phase {
     private final UniformRouter router;
     private final PieceWriter writer = new PieceWriter();
     private final long maxSegmentBytes;
+    private final LongArrayList segmentBounds = new LongArrayList();
+    private boolean hasSortedPages = !settings.textIds();
     private int segmentCount;
     private long segmentBytes;
     private long rowCount;
@@ -128,6 +134,7 @@ final class ParsePhase implements Phase {
       return new SplitSummary(
               rowCount,
               segmentCount,
+              hasSortedPages ? segmentBounds.toLongArray() : new long[0],
               router.getSegmentCount(),
               router.getBitCount(),
               sourceCount,
@@ -179,13 +186,23 @@ final class ParsePhase implements Phase {
       sourceCount += pageSourceCount;
       pageTextBytes += page.getTextBytes();
       sampler.samplePage(page, memoryBytes);
-      page.splitShortRuns();
+      if (pageSourceCount == 0) {
+        page.splitShortRuns();
+      }
       if (!settings.textIds() && router.offerPage(page.runs)) {
         return;
       }
       if (segmentCount == 0 || segmentBytes + memoryBytes > maxSegmentBytes) {
         segmentCount++;
         segmentBytes = 0;
+        segmentBounds.add(Long.MAX_VALUE);
+        segmentBounds.add(Long.MIN_VALUE);
+      }
+      hasSortedPages &= pageSourceCount > 0;
+      if (hasSortedPages) {
+        long last = Math.max(segmentBounds.popLong(), page.runs.sources[pageSourceCount - 1]);
+        segmentBounds.add(Math.min(segmentBounds.popLong(), page.runs.sources[0]));
+        segmentBounds.add(last);
       }
       segmentBytes += memoryBytes;
       if (kind == SplitKind.ORDER_HINTS) {

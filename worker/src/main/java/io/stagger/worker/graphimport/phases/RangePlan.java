@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  * @param isUnsigned whether an integer id is 2^63 or more
  * @param reordersVertices whether to look for a better order than that of the ids
  * @param splitters the first id of each range but the first, as an id array
+ * @param segmentMap the {@link SegmentMap}, or nothing if the pages must be routed
  */
 record RangePlan(
     PipelineOptions options,
@@ -31,7 +32,8 @@ record RangePlan(
     boolean isUnsigned,
     boolean reordersVertices,
     int rangeCount,
-    byte[] splitters) {
+    byte[] splitters,
+    byte[] segmentMap) {
 
   static RangePlan decode(PipelineOptions options, byte[] bytes) {
     PieceReader reader = new PieceReader(bytes);
@@ -46,6 +48,7 @@ record RangePlan(
         reader.readInt() == 1,
         reader.readInt() == 1,
         reader.readInt(),
+        reader.readByteArray(),
         reader.readByteArray());
   }
 
@@ -61,11 +64,16 @@ record RangePlan(
         .writeNumber(reordersVertices ? 1 : 0)
         .writeNumber(rangeCount)
         .writeByteArray(splitters)
+        .writeByteArray(segmentMap)
         .toByteArray();
   }
 
   ImportSettings getSettings() {
     return options.settings();
+  }
+
+  boolean hasSegmentMap() {
+    return segmentMap.length > 0;
   }
 
   boolean isEmpty() {

@@ -161,7 +161,10 @@ final class RangePlanner {
         signs == IdSigns.UNSIGNED,
         reordersVertices,
         splitters.length + 1,
-        writer.toByteArray());
+        writer.toByteArray(),
+        reordersVertices || settings.textIds()
+            ? new byte[0]
+            : SegmentMap.encodeMap(splits, settings.splits(), splitters));
   }
 
   /** Returns the splitters of {@link UniformRouter}, if all splits agree and they are balanced. */

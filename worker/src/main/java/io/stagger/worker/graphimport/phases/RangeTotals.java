@@ -7,16 +7,19 @@ import java.util.List;
 
 /**
  * What the tasks of {@link CollectPhase} or {@link IndexPhase} counted. A task's summary has its
- * four numbers in this order.
+ * five numbers in this order.
  *
  * @param vertexCounts the vertices that each range has numbered in that phase
  * @param textBytes the total length of their string ids
  * @param remoteRowCount the estimated number of rows that the units will send
  * @param rowWork the work of sent and received rows
+ * @param storedPageFlags 1 for each range with {@link CollectPhase#PAGES}, and otherwise 0
  */
-record RangeTotals(int[] vertexCounts, long textBytes, long remoteRowCount, long rowWork) {
+record RangeTotals(
+    int[] vertexCounts, long textBytes, long remoteRowCount, long rowWork, int[] storedPageFlags) {
   static RangeTotals sumSummaries(List<byte[]> summaries) {
     int[] vertexCounts = new int[summaries.size()];
+    int[] storedPageFlags = new int[summaries.size()];
     long textBytes = 0;
     long remoteRowCount = 0;
     long rowWork = 0;
@@ -26,14 +29,19 @@ record RangeTotals(int[] vertexCounts, long textBytes, long remoteRowCount, long
       textBytes += reader.readNumber();
       remoteRowCount += reader.readNumber();
       rowWork += reader.readNumber();
+      storedPageFlags[range] = reader.readInt();
     }
-    return new RangeTotals(vertexCounts, textBytes, remoteRowCount, rowWork);
+    return new RangeTotals(vertexCounts, textBytes, remoteRowCount, rowWork, storedPageFlags);
   }
 
   static RangeTotals decode(byte[] bytes) {
     PieceReader reader = new PieceReader(bytes);
     return new RangeTotals(
-        reader.readIntArray(), reader.readNumber(), reader.readNumber(), reader.readNumber());
+        reader.readIntArray(),
+        reader.readNumber(),
+        reader.readNumber(),
+        reader.readNumber(),
+        reader.readIntArray());
   }
 
   byte[] encode() {
@@ -42,6 +50,7 @@ record RangeTotals(int[] vertexCounts, long textBytes, long remoteRowCount, long
         .writeNumber(textBytes)
         .writeNumber(remoteRowCount)
         .writeNumber(rowWork)
+        .writeIntArray(storedPageFlags)
         .toByteArray();
   }
 
@@ -52,7 +61,8 @@ record RangeTotals(int[] vertexCounts, long textBytes, long remoteRowCount, long
         sums,
         textBytes + other.textBytes,
         remoteRowCount + other.remoteRowCount,
-        rowWork + other.rowWork);
+        rowWork + other.rowWork,
+        storedPageFlags);
   }
 
   /** Returns the global index of each range's first vertex, followed by the vertex count. */

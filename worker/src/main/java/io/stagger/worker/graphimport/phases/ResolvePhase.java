@@ -10,6 +10,7 @@ import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.TaskContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,21 +23,23 @@ import java.util.Map;
 final class ResolvePhase implements Phase {
   static final String NAME = "resolve";
 
-  /** For each slice, its id array and then its out-degrees. */
+  /** For each slice, its id array and then its edge count. */
   static final int SLICES = 0;
 
-  /** The array of the global index of each number of {@link CollectPhase}. */
+  /** The interval offset, then the count and deltas of the global index of each number. */
   static final int VERTEX_BY_NUMBER = 1;
 
   private static final int SLICES_PER_UNIT = 32;
 
   private final RangePlan plan;
+  private final RangePages pages;
   private final RangeTotals totals;
   private final long[] firstVertices;
   private final int unitCount;
   private final long sliceWork;
 
-  ResolvePhase(RangePlan plan, RangeTotals totals) {
+  ResolvePhase(RangePlan plan, RangePages pages, RangeTotals totals) {
+    this.pages = pages;
     this.plan = plan;
     this.totals = totals;
     firstVertices = totals.computeFirstVertices();
@@ -79,22 +82,29 @@ final class ResolvePhase implements Phase {
     pool.readIds(indexed, ids, claimedCount, claimedCount + indexed.readInt());
     indexed.readInts(receivedCounts, claimedCount, claimedCount + indexed.readInt());
 
-    long[] vertexByNumber = readAddresses(context.getPieces(2), collected.readIntArray());
-    int[] sources = collected.readIntArray();
+    int[] numbers = collected.readIntDeltas(collected.readInt());
+    long intervalOffset = collected.readNumber();
+    long[] vertexByNumber = readAddresses(context.getPieces(2), numbers, collected.readInt());
     for (int vertex = 0; vertex < claimedCount; vertex++) {
-      receivedCounts[vertex] = (int) (vertexByNumber[sources[vertex]] - firstVertices[task]);
-      vertexByNumber[sources[vertex]] = firstVertices[task] + vertex;
+      receivedCounts[vertex] = (int) (vertexByNumber[vertex] - firstVertices[task]);
+      vertexByNumber[vertex] = firstVertices[task] + vertex;
     }
-    new PieceWriter().writeLongArray(vertexByNumber).flushPiece(context, VERTEX_BY_NUMBER, 0);
+    new PieceWriter()
+        .writeNumber(intervalOffset)
+        .writeNumber(vertexByNumber.length)
+        .writeDeltas(vertexByNumber, 0, vertexByNumber.length)
+        .flushPiece(context, VERTEX_BY_NUMBER, 0);
 
-    int[] sourceDegrees = collected.readIntArray();
-    long[] rowWork = collected.readLongArray();
+    int firstSourceNumber = collected.readInt();
+    int[] sourceSizes = collected.readIntArray();
+    int[] rowWork = collected.readIntArray();
     int[] degrees = new int[ids.length];
     long[] work = computeVertexWork(pool, ids, receivedCounts);
-    for (int source = 0; source < sources.length; source++) {
-      int vertex = (int) (vertexByNumber[sources[source]] - firstVertices[task]);
-      degrees[vertex] = sourceDegrees[source];
-      work[vertex] += sourceDegrees[source] + rowWork[source];
+    for (int offset = 0; offset < sourceSizes.length; offset++) {
+      int vertex = (int) (vertexByNumber[firstSourceNumber + offset] - firstVertices[task]);
+      int degree = Math.max(0, sourceSizes[offset] - 1);
+      degrees[vertex] += degree;
+      work[vertex] += (long) degree + rowWork[offset];
     }
     return writeSlices(pool, ids, degrees, work, context);
   }
@@ -106,7 +116,8 @@ final class ResolvePhase implements Phase {
 
   @Override
   public Step planNextStep(byte[] result) {
-    return new BuildPhase(plan, UnitCut.decode(result), getMetrics());
+    return new BuildPhase(
+        plan, pages, totals.storedPageFlags(), UnitCut.decode(result), getMetrics());
   }
 
   @Override
@@ -129,22 +140,31 @@ final class ResolvePhase implements Phase {
     return firstVertices[plan.rangeCount()];
   }
 
-  /** Returns the global index of each number. The responses have the {@code order} of the ids. */
-  private long[] readAddresses(List<Piece> responses, int[] order) {
-    List<PieceReader> readers = responses.stream().map(PieceReader::new).toList();
-    int[] offsets = new int[readers.size() + 1];
-    for (int piece = 0; piece < readers.size(); piece++) {
-      offsets[piece + 1] = offsets[piece] + readers.get(piece).readInt();
+  /**
+   * Returns the global index of each number. The responses have the order of {@code numbers}. A
+   * number without an id, which only ascending {@code numbers} omit, repeats the previous index.
+   */
+  private long[] readAddresses(List<Piece> responses, int[] numbers, int numberCount) {
+    long[] vertices = new long[numberCount];
+    long[] ranges = LongArrays.EMPTY_ARRAY;
+    long[] indexes = LongArrays.EMPTY_ARRAY;
+    int firstRank = 0;
+    for (Piece response : responses) {
+      PieceReader reader = new PieceReader(response);
+      int count = reader.readInt();
+      ranges = LongArrays.grow(ranges, count, 0);
+      indexes = LongArrays.grow(indexes, count, 0);
+      reader.readLongs(ranges, 0, count);
+      reader.readLongs(indexes, 0, count);
+      for (int index = 0; index < count; index++) {
+        vertices[numbers[firstRank + index]] =
+            indexes[index] + firstVertices[(int) ranges[index] ^ response.task()];
+      }
+      firstRank += count;
     }
-    long[] ranges = new long[offsets[readers.size()]];
-    long[] indexes = new long[ranges.length];
-    long[] vertices = new long[ranges.length];
-    for (int piece = 0; piece < readers.size(); piece++) {
-      readers.get(piece).readLongs(ranges, offsets[piece], offsets[piece + 1]);
-      readers.get(piece).readLongs(indexes, offsets[piece], offsets[piece + 1]);
-      int idRange = responses.get(piece).task();
-      for (int rank = offsets[piece]; rank < offsets[piece + 1]; rank++) {
-        vertices[order[rank]] = indexes[rank] + firstVertices[(int) ranges[rank] ^ idRange];
+    for (int rank = 1; numbers.length < numberCount && rank < numbers.length; rank++) {
+      for (int number = numbers[rank - 1] + 1; number != numbers[rank]; number++) {
+        vertices[number] = vertices[number - 1];
       }
     }
     return vertices;
@@ -161,12 +181,11 @@ final class ResolvePhase implements Phase {
     return work;
   }
 
-  /** Returns three arrays with each slice's vertex count, edge count and work. */
+  /** Returns two arrays with each slice's vertex count and work. */
   private byte[] writeSlices(
       IdPool pool, long[] ids, int[] degrees, long[] work, TaskContext context) {
     PieceWriter writer = new PieceWriter();
     IntArrayList vertexCounts = new IntArrayList();
-    IntArrayList edgeCounts = new IntArrayList();
     LongArrayList workBySlice = new LongArrayList();
     for (int start = 0, end = 0; start < ids.length; start = end) {
       long workSum = 0;
@@ -176,14 +195,12 @@ final class ResolvePhase implements Phase {
         edgeCount += degrees[end++];
       } while (end < ids.length && workSum + work[end] <= sliceWork);
       pool.writeIds(ids, start, end, writer.writeNumber(end - start));
-      writer.writeInts(degrees, start, end).flushPiece(context, SLICES, vertexCounts.size());
+      writer.writeNumber(edgeCount).flushPiece(context, SLICES, vertexCounts.size());
       vertexCounts.add(end - start);
-      edgeCounts.add(edgeCount);
       workBySlice.add(workSum);
     }
     return writer
         .writeIntArray(vertexCounts.toIntArray())
-        .writeIntArray(edgeCounts.toIntArray())
         .writeLongArray(workBySlice.toLongArray())
         .toByteArray();
   }

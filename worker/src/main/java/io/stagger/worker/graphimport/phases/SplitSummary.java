@@ -1,5 +1,7 @@
 package io.stagger.worker.graphimport.phases;
 
+import static io.stagger.worker.graphimport.pieces.IntegerIdPool.INTEGERS;
+
 import io.stagger.formats.IdSigns;
 import io.stagger.worker.graphimport.pieces.IdPool;
 import io.stagger.worker.graphimport.pieces.PieceReader;
@@ -11,6 +13,8 @@ import java.util.List;
  *
  * @param rowCount the stored edges, or the rows of a split without edges
  * @param segmentCount the number of partitions that it wrote, each of which is one route task
+ * @param segmentBounds the smallest and the largest source of each segment if all pages are sorted
+ *     and have integer ids, and otherwise nothing
  * @param uniformSegmentCount the further segments that its {@link UniformRouter} wrote
  * @param uniformBitCount the width of their sources, or 0
  * @param sourceCount the sources of its sorted pages
@@ -21,6 +25,7 @@ import java.util.List;
 record SplitSummary(
     long rowCount,
     int segmentCount,
+    long[] segmentBounds,
     int uniformSegmentCount,
     int uniformBitCount,
     long sourceCount,
@@ -35,6 +40,7 @@ record SplitSummary(
     return new SplitSummary(
         reader.readNumber(),
         reader.readInt(),
+        INTEGERS.readIdArray(reader),
         reader.readInt(),
         reader.readInt(),
         reader.readNumber(),
@@ -45,16 +51,15 @@ record SplitSummary(
   }
 
   byte[] encode(IdPool pool) {
-    PieceWriter writer =
-        new PieceWriter()
-            .writeNumber(rowCount)
-            .writeNumber(segmentCount)
-            .writeNumber(uniformSegmentCount)
-            .writeNumber(uniformBitCount)
-            .writeNumber(sourceCount)
-            .writeNumber(pageTextBytes)
-            .writeNumber(rowTextBytes)
-            .writeNumber(SIGNS.indexOf(signs));
+    PieceWriter writer = new PieceWriter().writeNumber(rowCount).writeNumber(segmentCount);
+    INTEGERS.writeIdArray(segmentBounds, writer);
+    writer
+        .writeNumber(uniformSegmentCount)
+        .writeNumber(uniformBitCount)
+        .writeNumber(sourceCount)
+        .writeNumber(pageTextBytes)
+        .writeNumber(rowTextBytes)
+        .writeNumber(SIGNS.indexOf(signs));
     pool.writeIdArray(sampledIds, writer);
     return writer.toByteArray();
   }

@@ -10,18 +10,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The slices of {@link ResolvePhase} that form each unit. The first four arrays have an entry for
+ * The slices of {@link ResolvePhase} that form each unit. The first three arrays have an entry for
  * the start of each unit, and one for the end of the last.
  *
  * @param firstSlices the index of the slice within its range
- * @param firstEdges the index of the edge within its range
  */
-record UnitCut(
-    long[] firstVertices,
-    int[] firstRanges,
-    int[] firstSlices,
-    int[] firstEdges,
-    long[] workByUnit) {
+record UnitCut(long[] firstVertices, int[] firstRanges, int[] firstSlices, long[] workByUnit) {
   /**
    * Gives each slice to the one of {@code shareCount} equal shares of the work that has its middle.
    * A share without a slice, beside a vertex with very many edges, becomes no unit.
@@ -29,30 +23,26 @@ record UnitCut(
   static UnitCut cutSlices(List<byte[]> summaries, int shareCount) {
     List<PieceReader> readers = summaries.stream().map(PieceReader::new).toList();
     List<int[]> vertexCounts = readers.stream().map(PieceReader::readIntArray).toList();
-    List<int[]> edgeCounts = readers.stream().map(PieceReader::readIntArray).toList();
     List<long[]> work = readers.stream().map(PieceReader::readLongArray).toList();
     double shareWork = (double) work.stream().flatMapToLong(Arrays::stream).sum() / shareCount;
     LongArrayList firstVertices = new LongArrayList();
     IntArrayList firstRanges = new IntArrayList();
     IntArrayList firstSlices = new IntArrayList();
-    IntArrayList firstEdges = new IntArrayList();
     LongArrayList workByUnit = new LongArrayList();
     long vertex = 0;
     long precedingWork = 0;
     int currentShare = -1;
     for (int range = 0; range < work.size(); range++) {
-      for (int slice = 0, edge = 0; slice < work.get(range).length; slice++) {
+      for (int slice = 0; slice < work.get(range).length; slice++) {
         double position = (precedingWork + work.get(range)[slice] / 2.0) / shareWork;
         if ((int) position != currentShare) {
           currentShare = (int) position;
           firstVertices.add(vertex);
           firstRanges.add(range);
           firstSlices.add(slice);
-          firstEdges.add(edge);
           workByUnit.add(0);
         }
         workByUnit.add(workByUnit.popLong() + work.get(range)[slice]);
-        edge += edgeCounts.get(range)[slice];
         vertex += vertexCounts.get(range)[slice];
         precedingWork += work.get(range)[slice];
       }
@@ -60,12 +50,10 @@ record UnitCut(
     firstVertices.add(vertex);
     firstRanges.add(work.size());
     firstSlices.add(0);
-    firstEdges.add(0);
     return new UnitCut(
         firstVertices.toLongArray(),
         firstRanges.toIntArray(),
         firstSlices.toIntArray(),
-        firstEdges.toIntArray(),
         workByUnit.toLongArray());
   }
 
@@ -73,7 +61,6 @@ record UnitCut(
     PieceReader reader = new PieceReader(bytes);
     return new UnitCut(
         reader.readLongArray(),
-        reader.readIntArray(),
         reader.readIntArray(),
         reader.readIntArray(),
         reader.readLongArray());
@@ -84,7 +71,6 @@ record UnitCut(
         .writeLongArray(firstVertices)
         .writeIntArray(firstRanges)
         .writeIntArray(firstSlices)
-        .writeIntArray(firstEdges)
         .writeLongArray(workByUnit)
         .toByteArray();
   }
@@ -93,25 +79,30 @@ record UnitCut(
     return workByUnit.length;
   }
 
-  /**
-   * Returns the pieces of {@code output} from the ranges of {@code unit}, in order. Only the first
-   * range starts at {@code firstPartition}, and only the next unit's ends at {@code endPartition}.
-   */
-  List<InputRange> listPieces(
-      int unit, String phase, int output, int firstPartition, int endPartition) {
+  /** Returns the end of the ranges that have slices of {@code unit}. */
+  int getEndRange(int unit) {
+    return firstRanges[unit + 1] + (firstSlices[unit + 1] > 0 ? 1 : 0);
+  }
+
+  /** Returns the slices of {@code unit}, in order. */
+  List<InputRange> listSlices(int unit) {
     int first = firstRanges[unit];
     int last = firstRanges[unit + 1];
     if (first == last) {
-      return List.of(new InputRange(phase, output, first, first + 1, firstPartition, endPartition));
+      return List.of(selectSlices(first, first + 1, firstSlices[unit], firstSlices[unit + 1]));
     }
     List<InputRange> inputs = new ArrayList<>();
-    inputs.add(new InputRange(phase, output, first, first + 1, firstPartition, Integer.MAX_VALUE));
+    inputs.add(selectSlices(first, first + 1, firstSlices[unit], Integer.MAX_VALUE));
     if (first + 1 < last) {
-      inputs.add(new InputRange(phase, output, first + 1, last, 0, Integer.MAX_VALUE));
+      inputs.add(selectSlices(first + 1, last, 0, Integer.MAX_VALUE));
     }
     if (firstSlices[unit + 1] > 0) {
-      inputs.add(new InputRange(phase, output, last, last + 1, 0, endPartition));
+      inputs.add(selectSlices(last, last + 1, 0, firstSlices[unit + 1]));
     }
-    return List.copyOf(inputs);
+    return inputs;
+  }
+
+  private static InputRange selectSlices(int firstRange, int endRange, int first, int end) {
+    return new InputRange(ResolvePhase.NAME, ResolvePhase.SLICES, firstRange, endRange, first, end);
   }
 }

@@ -1,114 +1,118 @@
 package io.stagger.worker.graphimport.phases;
 
-import static io.stagger.worker.graphimport.phases.CollectPhase.CHUNK_EDGE_COUNT;
-
-import io.stagger.worker.dataset.UnitEdges;
+import io.stagger.api.graph.VertexIds;
+import io.stagger.worker.dataset.GraphBlockWriter;
+import io.stagger.worker.graphimport.pieces.EdgePage;
 import io.stagger.worker.graphimport.pieces.IdPool;
 import io.stagger.worker.graphimport.pieces.PageCodec;
+import io.stagger.worker.graphimport.pieces.PageHeader;
 import io.stagger.worker.graphimport.pieces.PieceReader;
-import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Piece;
-import io.stagger.worker.pipeline.TaskContext;
-import java.util.Arrays;
-import java.util.Iterator;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Assembles the edges of one unit from its slices and from the chunks of their targets. */
-record UnitReader(RangePlan plan, UnitCut cut, int unit) {
-  private static final int COLUMN_COUNT = 4;
+/** Passes the edges of a unit to a block writer, page by page. One thread reuses an instance. */
+final class UnitReader {
+  final GraphBlockWriter writer = new GraphBlockWriter();
 
-  /**
-   * Returns equally many inputs for the slices, their ranges' indexes, the targets and the weights.
-   */
-  List<InputRange> listInputs() {
-    int firstSlice = cut.firstSlices()[unit];
-    int endSlice = cut.firstSlices()[unit + 1];
-    int firstChunk = cut.firstEdges()[unit] / CHUNK_EDGE_COUNT;
-    int endChunk = Math.ceilDiv(cut.firstEdges()[unit + 1], CHUNK_EDGE_COUNT);
-    return Stream.of(
-            cut.listPieces(unit, ResolvePhase.NAME, ResolvePhase.SLICES, firstSlice, endSlice),
-            cut.listPieces(unit, ResolvePhase.NAME, ResolvePhase.VERTEX_BY_NUMBER, 0, 1),
-            cut.listPieces(unit, CollectPhase.NAME, CollectPhase.TARGETS, firstChunk, endChunk),
-            cut.listPieces(unit, CollectPhase.NAME, CollectPhase.WEIGHTS, firstChunk, endChunk))
-        .flatMap(List::stream)
-        .toList();
-  }
+  private final EdgePage page = new EdgePage();
+  private long[] vertexByNumber = LongArrays.EMPTY_ARRAY;
+  private int[] sources = IntArrays.EMPTY_ARRAY;
+  private long[] targets = LongArrays.EMPTY_ARRAY;
+  private long firstVertex;
+  private int vertexCount;
+  private int edgeCount;
+  private boolean weighted;
 
-  UnitEdges readEdges(TaskContext context) {
+  /** The id minus the number of the current range's sources and near targets. */
+  private long intervalOffset;
+
+  /** Starts the block of {@code unit}, and returns the ids of its {@code slices}. */
+  VertexIds startUnit(RangePlan plan, UnitCut cut, int unit, List<Piece> slices) {
     IdPool pool = plan.createPool();
-    long firstVertex = cut.firstVertices()[unit];
-    long[] ids = new long[(int) (cut.firstVertices()[unit + 1] - firstVertex)];
-    int[] degrees = new int[ids.length];
+    weighted = plan.getSettings().weighted();
+    firstVertex = cut.firstVertices()[unit];
+    vertexCount = (int) (cut.firstVertices()[unit + 1] - firstVertex);
+    edgeCount = 0;
+    long[] ids = new long[vertexCount];
     int start = 0;
-    for (Piece slice : listPieces(context, 0)) {
+    for (Piece slice : slices) {
       PieceReader reader = new PieceReader(slice);
       int end = start + reader.readInt();
       pool.readIds(reader, ids, start, end);
-      reader.readInts(degrees, start, end);
+      edgeCount = Math.addExact(edgeCount, reader.readInt());
       start = end;
     }
-    int[] sources = expandSources(degrees);
-    long[] targets = new long[sources.length];
-    double[] weights = plan.getSettings().weighted() ? new double[sources.length] : null;
-    readChunks(context, targets, weights);
-    return new UnitEdges(
-        firstVertex,
-        pool.toVertexIds(ids, plan.isUnsigned()),
-        sources.length,
-        sources,
-        targets,
-        weights);
+    writer.startUnit(firstVertex, vertexCount, edgeCount, weighted);
+    return pool.toVertexIds(ids, plan.isUnsigned());
   }
 
-  private List<Piece> listPieces(TaskContext context, int column) {
-    int inputCount = listInputs().size() / COLUMN_COUNT;
-    return PageCodec.listPieces(context, column * inputCount, (column + 1) * inputCount);
+  int getEdgeCount() {
+    return edgeCount;
   }
 
-  private static int[] expandSources(int[] degrees) {
-    int[] sources = new int[Arrays.stream(degrees).sum()];
-    for (int vertex = 0, edge = 0; vertex < degrees.length; edge += degrees[vertex++]) {
-      Arrays.fill(sources, edge, edge + degrees[vertex], vertex);
-    }
-    return sources;
-  }
-
-  /** The first chunk may start before the unit's edges, and the last may end after them. */
-  private void readChunks(TaskContext context, long[] targets, double @Nullable [] weights) {
-    Iterator<Piece> tables = listPieces(context, 1).iterator();
-    Iterator<Piece> weightChunks = listPieces(context, 3).iterator();
-    long[] numbers = new long[CHUNK_EDGE_COUNT];
-    double[] chunkWeights = new double[weights == null ? 0 : CHUNK_EDGE_COUNT];
-    long[] vertexByNumber = new long[0];
-    int range = -1;
-    int edge = 0;
-    for (Piece chunk : listPieces(context, 2)) {
-      while (range != chunk.task()) {
-        Piece table = tables.next();
-        range = table.task();
-        vertexByNumber = new PieceReader(table).readLongArray();
+  /**
+   * Adds those edges of one range whose sources are in the unit.
+   *
+   * @param table the range's {@link ResolvePhase#VERTEX_BY_NUMBER}
+   * @param farNumbers the {@link CollectPhase#FAR_NUMBERS} of each of {@code pages}
+   */
+  void addRange(Piece table, List<Piece> pages, List<Piece> farNumbers) {
+    PieceReader reader = new PieceReader(table);
+    intervalOffset = reader.readNumber();
+    int numberCount = reader.readInt();
+    vertexByNumber = LongArrays.grow(vertexByNumber, numberCount, 0);
+    reader.readDeltas(vertexByNumber, 0, numberCount);
+    for (int index = 0; index < pages.size(); index++) {
+      PageHeader header = PageHeader.readHeader(pages.get(index));
+      if (findLocalIndex(header.lastSource()) >= 0
+          && findLocalIndex(header.firstSource()) < vertexCount) {
+        PieceReader _ = PageCodec.openPage(pages.get(index), weighted, page);
+        addPage(new PieceReader(farNumbers.get(index)));
       }
-      PieceReader reader = new PieceReader(chunk);
-      int chunkCount = reader.readInt();
-      reader.readLongs(numbers, 0, chunkCount);
-      int firstEdge = range == cut.firstRanges()[unit] ? cut.firstEdges()[unit] : 0;
-      int from = Math.max(0, firstEdge - chunk.partition() * CHUNK_EDGE_COUNT);
-      int count = Math.min(chunkCount - from, targets.length - edge);
-      gatherVertices(vertexByNumber, numbers, from, targets, edge, count);
-      if (weights != null) {
-        new PieceReader(weightChunks.next()).readDoubles(chunkWeights, 0, chunkCount);
-        System.arraycopy(chunkWeights, from, weights, edge, count);
-      }
-      edge += count;
     }
   }
 
-  private static void gatherVertices(
-      long[] vertexByNumber, long[] numbers, int from, long[] output, int offset, int count) {
-    for (int index = 0; index < count; index++) {
-      output[offset + index] = vertexByNumber[(int) numbers[from + index]];
+  /** Within a range, the sources have the order of their ids. */
+  private long findLocalIndex(long source) {
+    return vertexByNumber[(int) (source - intervalOffset)] - firstVertex;
+  }
+
+  private void addPage(PieceReader farNumbers) {
+    int fromRun = 0;
+    while (findLocalIndex(page.sources[fromRun]) < 0) {
+      fromRun++;
+    }
+    int toRun = page.runCount;
+    while (toRun > fromRun && findLocalIndex(page.sources[toRun - 1]) >= vertexCount) {
+      toRun--;
+    }
+    sources = IntArrays.grow(sources, page.runCount, 0);
+    targets = LongArrays.grow(targets, Math.max(page.getNearCount(), page.getFarCount()), 0);
+    resolveNearEdges(fromRun, toRun);
+    writer.addRuns(sources, page.nearOffsets, fromRun, toRun, targets, page.nearWeights);
+    farNumbers.readLongs(targets, 0, page.getFarCount());
+    resolveFarEdges(page.farOffsets[fromRun], page.farOffsets[toRun]);
+    writer.addRuns(sources, page.farOffsets, fromRun, toRun, targets, page.farWeights);
+  }
+
+  private void resolveNearEdges(int fromRun, int toRun) {
+    long[] vertices = vertexByNumber;
+    short[] differences = page.nearDifferences;
+    long[] output = targets;
+    for (int run = fromRun, edge = page.nearOffsets[run]; run < toRun; run++) {
+      int number = (int) (page.sources[run] - intervalOffset);
+      sources[run] = (int) (vertices[number] - firstVertex);
+      for (int end = page.nearOffsets[run + 1]; edge != end; edge++) {
+        output[edge] = vertices[number + differences[edge]];
+      }
+    }
+  }
+
+  private void resolveFarEdges(int fromEdge, int toEdge) {
+    for (int edge = fromEdge; edge < toEdge; edge++) {
+      targets[edge] = vertexByNumber[(int) targets[edge]];
     }
   }
 }

@@ -31,13 +31,21 @@ public final class IdTable {
   public int[] addIds(long[] values, int count) {
     int[] numbers = new int[count];
     for (int from = 0; from < count; from += BATCH_ID_COUNT) {
-      ids = LongArrays.grow(ids, idCount + BATCH_ID_COUNT + 1);
-      if (idCount + BATCH_ID_COUNT > slots.length / 2) {
-        growSlots();
-      }
-      addBatch(values, from, Math.min(count, from + BATCH_ID_COUNT), numbers);
+      addBatch(values, from, Math.min(count, from + BATCH_ID_COUNT), numbers, 0);
     }
     return numbers;
+  }
+
+  /** Adds the first {@code count} of {@code values}, and replaces each by its number. */
+  public void replaceIds(long[] values, int count) {
+    int[] numbers = new int[BATCH_ID_COUNT];
+    for (int from = 0; from < count; from += BATCH_ID_COUNT) {
+      int to = Math.min(count, from + BATCH_ID_COUNT);
+      addBatch(values, from, to, numbers, from);
+      for (int index = from; index < to; index++) {
+        values[index] = numbers[index - from];
+      }
+    }
   }
 
   /** Returns the number of {@code id}, or -1 if it is absent. */
@@ -56,14 +64,19 @@ public final class IdTable {
 
   /**
    * A branch-free loop finds the ids that are in their first slot, so that its cache misses
-   * overlap. Only the others are probed for.
+   * overlap. Only the others are probed for. {@code numbers} start at the value at {@code
+   * firstIndex}.
    */
-  private void addBatch(long[] values, int from, int to, int[] numbers) {
+  private void addBatch(long[] values, int from, int to, int[] numbers, int firstIndex) {
+    ids = LongArrays.grow(ids, idCount + BATCH_ID_COUNT + 1);
+    if (idCount + BATCH_ID_COUNT > slots.length / 2) {
+      growSlots();
+    }
     int missCount = 0;
     for (int index = from; index < to; index++) {
       int entry = slots[hashId(values[index])];
       long difference = ids[entry] ^ values[index];
-      numbers[index] = entry - 1;
+      numbers[index - firstIndex] = entry - 1;
       missedIndexes[missCount] = index;
       missCount += (int) ((difference | -difference | (entry - 1)) >>> 63);
     }
@@ -74,7 +87,7 @@ public final class IdTable {
         slots[slot] = ++idCount;
         ids[idCount] = values[index];
       }
-      numbers[index] = slots[slot] - 1;
+      numbers[index - firstIndex] = slots[slot] - 1;
     }
   }
 

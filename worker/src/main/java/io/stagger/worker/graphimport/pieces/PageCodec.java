@@ -1,25 +1,27 @@
 package io.stagger.worker.graphimport.pieces;
 
+import static io.stagger.worker.graphimport.pieces.IntegerIdPool.INTEGERS;
+import static io.stagger.worker.graphimport.pieces.PageHeader.CONTINUATION_FLAG;
+import static io.stagger.worker.graphimport.pieces.PageHeader.KEYS_FLAG;
+import static io.stagger.worker.graphimport.pieces.PageHeader.SINGLE_EDGES_FLAG;
+import static io.stagger.worker.graphimport.pieces.PageHeader.SORTED_FLAG;
+
 import io.stagger.worker.pipeline.Piece;
 import io.stagger.worker.pipeline.TaskContext;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Encodes a range of {@link EdgeRuns} as a <em>page</em>. A target is stored as its difference to
- * its source. A page with string ids lists each of them once, and stores their indexes in that list
- * as if they were integer ids.
+ * Encodes a range of {@link EdgeRuns} as a <em>page</em>: a {@link PageHeader}, the keys, the
+ * sources, and then an {@link EdgePage}, or one target for each source. A page with string ids
+ * lists each of them once, and stores their indexes in that list as if they were integer ids.
  */
 public final class PageCodec {
-  private static final int KEYS_FLAG = 1;
-  private static final int SINGLE_EDGES_FLAG = 2;
-
-  /** The page's only run continues the last run of the previous page. */
-  private static final int CONTINUATION_FLAG = 4;
-
   private static final int MAX_PAGE_EDGE_COUNT = 1 << 15;
 
   /** The integers that stand for the ids of a page. */
@@ -27,6 +29,7 @@ public final class PageCodec {
 
   private final IdPool pool;
   private final PieceWriter pageWriter = new PieceWriter();
+  private final EdgePage edgePage = new EdgePage();
   private final long[] block = new long[PieceWriter.BLOCK_VALUE_COUNT];
 
   /** The string ids of the current page. */
@@ -58,30 +61,78 @@ public final class PageCodec {
     int fromEdge = runs.offsets[fromRun];
     int toEdge = runs.offsets[toRun];
     int runCount = toRun - fromRun;
-    writer
-        .writeNumber(toEdge - fromEdge)
-        .writeNumber(runCount)
-        .writeNumber(
-            flags
-                | (runs.hasKeys() ? KEYS_FLAG : 0)
-                | (runs.hasSingleEdges ? SINGLE_EDGES_FLAG : 0));
+    boolean isSorted =
+        pool == INTEGERS
+            && !runs.hasKeys()
+            && !runs.hasSingleEdges
+            && isAscending(runs.sources, fromRun, toRun);
+    int allFlags =
+        flags
+            | (runs.hasKeys() ? KEYS_FLAG : 0)
+            | (runs.hasSingleEdges ? SINGLE_EDGES_FLAG : 0)
+            | (isSorted ? SORTED_FLAG : 0);
+    new PageHeader(
+            toEdge - fromEdge, runCount, allFlags, runs.sources[fromRun], runs.sources[toRun - 1])
+        .writeHeader(writer);
+    Columns columns = new Columns(runs.sources, fromRun, runs.targets, fromEdge);
     if (pool instanceof TextIdPool text) {
       pageIdCount = 0;
       pageIndexes = IntArrays.grow(pageIndexes, text.getIdCount());
       long[] sources = indexIds(runs.sources, fromRun, toRun);
-      long[] targets = indexIds(runs.targets, fromEdge, toEdge);
+      columns = new Columns(sources, 0, indexIds(runs.targets, fromEdge, toEdge), 0);
       pool.writeIds(pageIds, 0, pageIdCount, writer.writeNumber(pageIdCount));
-      writer.writeDeltas(sources, 0, runCount);
-      writeEdges(runs, fromRun, toRun, new Columns(sources, 0, targets, 0), writer);
-    } else {
-      writer.writeDeltas(runs.sources, fromRun, toRun);
-      Columns columns = new Columns(runs.sources, fromRun, runs.targets, fromEdge);
-      writeEdges(runs, fromRun, toRun, columns, writer);
     }
     if (runs.hasKeys()) {
       writer.writeLongs(runs.keys, fromRun, toRun);
     }
-    return runs.weighted ? writer.writeDoubles(runs.weights, fromEdge, toEdge) : writer;
+    writer.writeDeltas(columns.sources, columns.firstSource, columns.firstSource + runCount);
+    if (runs.hasSingleEdges) {
+      writeSingleTargets(columns, runCount, writer);
+      return runs.weighted ? writer.writeDoubles(runs.weights, fromEdge, toEdge) : writer;
+    }
+    edgePage.resizeRuns(runCount);
+    System.arraycopy(columns.sources, columns.firstSource, edgePage.sources, 0, runCount);
+    edgePage.writeEdges(runs, fromRun, columns.targets, columns.firstTarget, writer);
+    return writer;
+  }
+
+  /**
+   * Decodes a sorted page to {@code page}, and returns the reader of {@link
+   * EdgePage#readFarTargets}.
+   */
+  public static PieceReader openPage(Piece piece, boolean weighted, EdgePage page) {
+    PieceReader reader = new PieceReader(piece);
+    readEdgePage(reader, PageHeader.readHeader(reader), weighted, page);
+    return reader;
+  }
+
+  /**
+   * Returns the runs of the sorted {@code pages} from {@code firstSource} to {@code lastSource}.
+   */
+  public List<Piece> clipPages(
+      List<Piece> pages, boolean weighted, long firstSource, long lastSource) {
+    List<Piece> clippedPages = new ArrayList<>();
+    for (Piece page : pages) {
+      PageHeader header = PageHeader.readHeader(page);
+      if (firstSource <= header.firstSource() && header.lastSource() <= lastSource) {
+        clippedPages.add(page);
+      } else if (firstSource <= header.lastSource() && header.firstSource() <= lastSource) {
+        EdgeRuns runs = readPages(List.of(page), weighted);
+        int from = (int) Arrays.stream(runs.sources).filter(id -> id < firstSource).count();
+        int to = (int) Arrays.stream(runs.sources).filter(id -> id <= lastSource).count();
+        if (from < to) {
+          clippedPages.add(writePage(runs, from, to, pageWriter).takePiece());
+        }
+      }
+    }
+    return clippedPages;
+  }
+
+  /** Returns all runs as pages that stay in the CPU cache. */
+  public List<Piece> encodePages(EdgeRuns runs) {
+    List<Piece> pages = new ArrayList<>();
+    writePages(runs, 0, runs.runCount, page -> pages.add(page.takePiece()));
+    return pages;
   }
 
   /** Writes all runs to partition 0 of {@code output}, in pages that stay in the CPU cache. */
@@ -127,9 +178,9 @@ public final class PageCodec {
     int edgeCount = 0;
     int runCount = 0;
     for (Piece page : pages) {
-      PieceReader reader = new PieceReader(page);
-      edgeCount = Math.addExact(edgeCount, reader.readInt());
-      runCount = Math.addExact(runCount, reader.readInt());
+      PageHeader header = PageHeader.readHeader(page);
+      edgeCount = Math.addExact(edgeCount, header.edgeCount());
+      runCount = Math.addExact(runCount, header.runCount());
     }
     EdgeRuns runs = new EdgeRuns(weighted, runCount, edgeCount);
     runs.hasSingleEdges = true;
@@ -151,19 +202,20 @@ public final class PageCodec {
     return indexes;
   }
 
-  private void writeEdges(
-      EdgeRuns runs, int fromRun, int toRun, Columns columns, PieceWriter writer) {
-    for (int start = 0; start < toRun - fromRun; start += block.length) {
-      int count = Math.min(toRun - fromRun - start, block.length);
-      if (runs.hasSingleEdges) {
-        subtractSources(columns, start, count);
-      } else {
-        subtractOffsets(runs.offsets, fromRun + start, count);
+  private static boolean isAscending(long[] ids, int from, int to) {
+    for (int index = from + 1; index < to; index++) {
+      if (ids[index - 1] > ids[index]) {
+        return false;
       }
-      writer.writeLongs(block, 0, count);
     }
-    if (!runs.hasSingleEdges) {
-      writeTargets(runs, fromRun, toRun, columns, writer);
+    return true;
+  }
+
+  private void writeSingleTargets(Columns columns, int runCount, PieceWriter writer) {
+    for (int start = 0; start < runCount; start += block.length) {
+      int count = Math.min(runCount - start, block.length);
+      subtractSources(columns, start, count);
+      writer.writeLongs(block, 0, count);
     }
   }
 
@@ -177,30 +229,6 @@ public final class PageCodec {
     }
   }
 
-  private void subtractOffsets(int[] offsets, int firstRun, int count) {
-    for (int index = 0; index < count; index++) {
-      block[index] = (long) offsets[firstRun + index + 1] - offsets[firstRun + index];
-    }
-  }
-
-  private void writeTargets(
-      EdgeRuns runs, int fromRun, int toRun, Columns columns, PieceWriter writer) {
-    long[] targets = columns.targets;
-    int target = columns.firstTarget;
-    int blockCount = 0;
-    for (int run = fromRun; run < toRun; run++) {
-      long source = columns.sources[columns.firstSource + run - fromRun];
-      for (int end = target + runs.getDegree(run); target != end; target++) {
-        block[blockCount++] = PieceWriter.encodeZigzag(targets[target] - source);
-        if (blockCount == block.length) {
-          writer.writeLongs(block, 0, blockCount);
-          blockCount = 0;
-        }
-      }
-    }
-    writer.writeLongs(block, 0, blockCount);
-  }
-
   private static void addSourcesToSingleEdges(EdgeRuns runs, int fromRun, int toRun) {
     int shift = runs.offsets[fromRun] - fromRun;
     for (int run = fromRun; run < toRun; run++) {
@@ -210,49 +238,41 @@ public final class PageCodec {
     }
   }
 
-  /** Also replaces the degrees of the runs by their offsets. */
-  private static void addSources(EdgeRuns runs, int fromRun, int toRun) {
-    int[] offsets = runs.offsets;
-    long[] targets = runs.targets;
-    for (int run = fromRun, edge = offsets[run]; run < toRun; run++) {
-      long source = runs.sources[run];
-      int end = edge + offsets[run + 1];
-      offsets[run + 1] = end;
-      for (; edge != end; edge++) {
-        targets[edge] = source + PieceReader.decodeZigzag(targets[edge]);
-      }
-    }
+  private static void readEdgePage(
+      PieceReader reader, PageHeader header, boolean weighted, EdgePage page) {
+    page.resizeRuns(header.runCount());
+    reader.readDeltas(page.sources, 0, header.runCount());
+    page.readEdges(reader, weighted);
   }
 
   private void appendPage(PieceReader reader, EdgeRuns runs) {
+    PageHeader header = PageHeader.readHeader(reader);
     int fromEdge = runs.getEdgeCount();
-    int toEdge = fromEdge + reader.readInt();
+    int toEdge = fromEdge + header.edgeCount();
     int fromRun = runs.runCount;
-    int toRun = fromRun + reader.readInt();
-    int flags = reader.readInt();
+    int toRun = fromRun + header.runCount();
     long[] textIds = pool instanceof TextIdPool ? pool.readIdArray(reader) : null;
-    reader.readDeltas(runs.sources, fromRun, toRun);
-    if ((flags & SINGLE_EDGES_FLAG) != 0) {
+    if (header.hasFlag(KEYS_FLAG)) {
+      runs.keys = LongArrays.ensureCapacity(runs.keys, runs.sources.length);
+      reader.readLongs(runs.keys, fromRun, toRun);
+    }
+    if (header.hasFlag(SINGLE_EDGES_FLAG)) {
+      reader.readDeltas(runs.sources, fromRun, toRun);
       reader.readLongs(runs.targets, fromEdge, toEdge);
       addSourcesToSingleEdges(runs, fromRun, toRun);
+      if (runs.weighted) {
+        reader.readDoubles(runs.weights, fromEdge, toEdge);
+      }
     } else {
       runs.hasSingleEdges = false;
-      reader.readInts(runs.offsets, fromRun + 1, toRun + 1);
-      reader.readLongs(runs.targets, fromEdge, toEdge);
-      addSources(runs, fromRun, toRun);
+      readEdgePage(reader, header, runs.weighted, edgePage);
+      edgePage.copyToRuns(reader, runs, fromRun);
     }
     if (textIds != null) {
       replaceIndexes(runs.sources, fromRun, toRun, textIds);
       replaceIndexes(runs.targets, fromEdge, toEdge, textIds);
     }
-    if ((flags & KEYS_FLAG) != 0) {
-      runs.keys = LongArrays.ensureCapacity(runs.keys, runs.sources.length);
-      reader.readLongs(runs.keys, fromRun, toRun);
-    }
-    if (runs.weighted) {
-      reader.readDoubles(runs.weights, fromEdge, toEdge);
-    }
-    runs.runCount = (flags & CONTINUATION_FLAG) != 0 ? fromRun : toRun;
+    runs.runCount = header.hasFlag(CONTINUATION_FLAG) ? fromRun : toRun;
     runs.offsets[runs.runCount] = toEdge;
   }
 

@@ -81,6 +81,16 @@ public final class PieceReader {
     }
   }
 
+  public int[] readIntDeltas(int count) {
+    int[] values = new int[count];
+    readInts(values, 0, count);
+    for (int index = 0, value = 0; index < count; index++) {
+      value += (values[index] >>> 1) ^ -(values[index] & 1);
+      values[index] = value;
+    }
+    return values;
+  }
+
   public void readDoubles(double[] values, int from, int to) {
     long[] block = new long[Math.min(to - from, BLOCK_VALUE_COUNT)];
     for (int start = from; start < to; start += BLOCK_VALUE_COUNT) {
@@ -89,6 +99,13 @@ public final class PieceReader {
       for (int index = 0; index < count; index++) {
         values[start + index] = Double.longBitsToDouble(Long.reverseBytes(block[index]));
       }
+    }
+  }
+
+  void readShorts(short[] values, int count) {
+    if (count > 0) {
+      PieceWriter.viewShorts(bytes, position, count).get(values, 0, count);
+      position += Short.BYTES * count;
     }
   }
 

@@ -1,9 +1,12 @@
 package io.stagger.worker.graphimport.pieces;
 
+import io.stagger.worker.pipeline.Piece;
 import io.stagger.worker.pipeline.TaskContext;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.ShortBuffer;
 import java.util.Arrays;
 
 /**
@@ -77,6 +80,19 @@ public final class PieceWriter {
     return this;
   }
 
+  /** Writes the difference of each of the non-negative {@code values} to the previous one. */
+  public PieceWriter writeIntDeltas(int[] values) {
+    for (int start = 0, previous = 0; start < values.length; start += BLOCK_VALUE_COUNT) {
+      int count = Math.min(values.length - start, BLOCK_VALUE_COUNT);
+      for (int index = 0; index < count; index++) {
+        block[index] = encodeZigzag((long) values[start + index] - previous);
+        previous = values[start + index];
+      }
+      writeBlock(block, 0, count);
+    }
+    return this;
+  }
+
   public PieceWriter writeDoubles(double[] values, int from, int to) {
     for (int start = from; start < to; start += BLOCK_VALUE_COUNT) {
       int count = Math.min(to - start, BLOCK_VALUE_COUNT);
@@ -87,6 +103,20 @@ public final class PieceWriter {
       writeBlock(block, 0, count);
     }
     return this;
+  }
+
+  void writeShorts(short[] values, int count) {
+    if (count > 0) {
+      reserveBytes(Short.BYTES * count);
+      viewShorts(bytes, position, count).put(values, 0, count);
+      position += Short.BYTES * count;
+    }
+  }
+
+  static ShortBuffer viewShorts(byte[] bytes, int offset, int count) {
+    return ByteBuffer.wrap(bytes, offset, Short.BYTES * count)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asShortBuffer();
   }
 
   public PieceWriter writeIntArray(int[] values) {
@@ -112,6 +142,13 @@ public final class PieceWriter {
   public void flushPiece(TaskContext context, int output, int partition) {
     context.writePiece(output, partition, bytes, 0, position);
     position = 0;
+  }
+
+  /** Returns a copy of the written bytes as a piece of no task, and empties this writer. */
+  Piece takePiece() {
+    Piece piece = new Piece(-1, 0, Arrays.copyOf(bytes, position + Long.BYTES), 0, position);
+    position = 0;
+    return piece;
   }
 
   public byte[] toByteArray() {

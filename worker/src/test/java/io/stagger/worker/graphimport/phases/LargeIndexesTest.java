@@ -79,7 +79,6 @@ class LargeIndexesTest {
         // A slice with so much work is a unit of its own.
         return new PieceWriter()
             .writeIntArray(new int[] {PADDING_VERTEX_COUNT})
-            .writeIntArray(new int[1])
             .writeLongArray(new long[] {(long) PipelineOptions.VERTEX_WORK * PADDING_VERTEX_COUNT})
             .toByteArray();
       }
@@ -93,7 +92,7 @@ class LargeIndexesTest {
       if (phase instanceof IndexPhase && paddedRanges.contains(task)) {
         if (new PieceReader(summary).readInt() == 0) {
           PieceWriter writer = new PieceWriter().writeNumber(PADDING_VERTEX_COUNT);
-          return writer.writeNumber(0).writeNumber(0).writeNumber(0).toByteArray();
+          return writer.writeNumber(0).writeNumber(0).writeNumber(0).writeNumber(0).toByteArray();
         }
         paddedRanges.remove(task);
       }

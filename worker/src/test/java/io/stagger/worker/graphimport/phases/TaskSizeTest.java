@@ -57,8 +57,10 @@ class TaskSizeTest {
   }
 
   @Test
-  void routesASortedInputWithoutMixingIt() {
-    PipelineFixture fixture = createFixture(EDGE_COUNT, edge -> new Row(edge / 20, edge / 19));
+  void routesSortedStringsWithoutMixingThem() {
+    PipelineFixture fixture =
+        createFixture(EDGE_COUNT, edge -> new Row(100_000 + edge / 20, 100_000 + edge / 19));
+    fixture.textIds = true;
     fixture.taskMemoryBytes = 1 << 22;
 
     Result result = fixture.importGraph();
@@ -69,6 +71,21 @@ class TaskSizeTest {
     // Each page has a second piece, with its bounds.
     assertThat(route.pieceCount())
         .isLessThan(result.statistics().get(ParsePhase.NAME).pieceCount() / 2 + rangeCount);
+  }
+
+  @Test
+  void neverCopiesThePagesOfSortedDenseIds() {
+    PipelineFixture fixture = createFixture(EDGE_COUNT, edge -> new Row(edge / 20, edge / 19));
+    fixture.tuning.put("partitioner", "range");
+    fixture.taskMemoryBytes = 1 << 22;
+
+    Result result = fixture.importGraph();
+
+    PhaseStatistics collect = result.statistics().get(CollectPhase.NAME);
+    assertThat(collect.taskCount()).isGreaterThan(4);
+    assertThat(result.statistics()).doesNotContainKey(RoutePhase.NAME);
+    assertThat(collect.outputBytes())
+        .isLessThan(result.statistics().get(ParsePhase.NAME).outputBytes() / 8);
   }
 
   @Test

@@ -1,0 +1,64 @@
+package io.stagger.worker.graphimport.phases;
+
+import static io.stagger.worker.graphimport.pieces.IntegerIdPool.INTEGERS;
+
+import io.stagger.worker.graphimport.pieces.EdgeRuns;
+import io.stagger.worker.graphimport.pieces.IdPool;
+import io.stagger.worker.graphimport.pieces.IdTable;
+import io.stagger.worker.graphimport.pieces.PageCodec;
+import io.stagger.worker.graphimport.pieces.Permutations;
+import io.stagger.worker.pipeline.Piece;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The edges of a range whose ids are not dense, as sorted pages of numbers from 0 without gaps.
+ *
+ * @param sortedIds the distinct ids, ascending
+ * @param numbers the number of each of {@code sortedIds}
+ * @param claimedIds the sources if they have the first numbers, and otherwise none
+ */
+record RankedEdges(List<Piece> pages, long[] sortedIds, int[] numbers, long[] claimedIds) {
+  /** The numbers have the order of the ids. */
+  static RankedEdges rankInIdOrder(List<Piece> pages, IdPool pool, boolean weighted) {
+    EdgeRuns runs = new PageCodec(pool).readPages(pages, weighted).groupBySource(pool);
+    long[] ids = replaceIds(runs);
+    int[] order = pool.computeOrder(ids, ids.length);
+    int[] ranks = Permutations.invertOrder(order);
+    replaceNumbers(runs.sources, runs.runCount, ranks);
+    replaceNumbers(runs.targets, runs.getEdgeCount(), ranks);
+    return new RankedEdges(
+        new PageCodec(INTEGERS).encodePages(runs),
+        Permutations.gatherLongs(ids, order),
+        Permutations.createIdentity(ids.length),
+        new long[0]);
+  }
+
+  /** The sources, each of which has one run, have the first numbers, in the order of their keys. */
+  static RankedEdges rankInKeyOrder(List<Piece> pages, IdPool pool, boolean weighted) {
+    EdgeRuns runs = new PageCodec(pool).readPages(pages, weighted);
+    runs = runs.reorderRuns(INTEGERS.computeOrder(runs.keys, runs.runCount));
+    runs.keys = new long[0];
+    long[] ids = replaceIds(runs);
+    int[] order = pool.computeOrder(ids, ids.length);
+    return new RankedEdges(
+        new PageCodec(INTEGERS).encodePages(runs),
+        Permutations.gatherLongs(ids, order),
+        order,
+        Arrays.copyOf(ids, runs.runCount));
+  }
+
+  /** Replaces each id by its index in the result, which starts with the sources. */
+  private static long[] replaceIds(EdgeRuns runs) {
+    IdTable table = new IdTable(runs.runCount + runs.getEdgeCount() / 8);
+    table.replaceIds(runs.sources, runs.runCount);
+    table.replaceIds(runs.targets, runs.getEdgeCount());
+    return table.listIds();
+  }
+
+  private static void replaceNumbers(long[] numbers, int count, int[] replacements) {
+    for (int index = 0; index < count; index++) {
+      numbers[index] = replacements[(int) numbers[index]];
+    }
+  }
+}
