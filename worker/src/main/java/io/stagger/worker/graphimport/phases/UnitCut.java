@@ -99,7 +99,7 @@ record UnitCut(long[] firstVertices, int[] firstRanges, int[] firstSlices, long[
     if (firstSlices[unit + 1] > 0) {
       inputs.add(selectSlices(last, last + 1, 0, firstSlices[unit + 1]));
     }
-    return inputs;
+    return List.copyOf(inputs);
   }
 
   private static InputRange selectSlices(int firstRange, int endRange, int first, int end) {
