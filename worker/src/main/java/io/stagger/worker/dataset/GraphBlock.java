@@ -28,6 +28,9 @@ public final class GraphBlock implements GraphUnit {
   public static final ValueLayout.OfDouble FLOAT64 =
       ValueLayout.JAVA_DOUBLE_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
+  /** Loops read copies of this many elements, because a segment is slow until it is compiled. */
+  private static final int CHUNK_LENGTH = 4096;
+
   private final MemorySegment block;
   private final BlockHeader header;
   private final int index;
@@ -43,8 +46,8 @@ public final class GraphBlock implements GraphUnit {
   }
 
   /**
-   * Opens the block of unit {@code index} of {@code graph}, and validates all but its ids, in time
-   * proportional to its edges.
+   * Opens the block of unit {@code index} of {@code graph}, and validates all but its ids and far
+   * targets, which are validated when they are read.
    *
    * @param conversionAllocator supplies the memory into which a version 1 block is converted
    * @throws IllegalArgumentException if the block is malformed or belongs to another unit
@@ -69,50 +72,92 @@ public final class GraphBlock implements GraphUnit {
     return unit;
   }
 
+  /**
+   * Checks that the edges and the out-degrees give the same count and sum of sources. A count for
+   * each vertex would cost several sweeps, and the block's checksum already detects damage.
+   */
   private void validateEdges() {
-    int[] degrees = new int[getVertexCount()];
-    countNearSources(degrees);
-    countFarSources(degrees);
+    int[] degrees = outDegrees.toArray(INT32);
+    long edgeCount = 0;
+    long sourceSum = 0;
     for (int vertex = 0; vertex < degrees.length; vertex++) {
-      checkEqual("an out-degree in a graph block", getOutDegree(vertex), degrees[vertex]);
+      checkRange("an out-degree in a graph block", degrees[vertex], 0, Integer.MAX_VALUE);
+      edgeCount += degrees[vertex];
+      sourceSum += (long) vertex * degrees[vertex];
     }
-    long[] _ = readFarTargets();
+    long edgeSourceSum = sumNearTargets() + sumNearDifferences() + sumFarSources();
+    checkEqual("the sum of the out-degrees in a graph block", edgeCount, getEdgeCount());
+    checkEqual("the sum of the sources by out-degree in a graph block", sourceSum, edgeSourceSum);
   }
 
-  private void countNearSources(int[] degrees) {
-    MemorySegment offsets = getNearOffsets();
+  private long sumNearTargets() {
+    int[] offsets = getNearOffsets().toArray(INT32);
+    int edgeCount = getNearEdgeCount();
+    checkEqual("graph block's first near offset", offsets[0], 0);
+    long sum = 0;
+    for (int vertex = 0; vertex < offsets.length - 1; vertex++) {
+      checkRange("a near offset in a graph block", offsets[vertex + 1], offsets[vertex], edgeCount);
+      sum += (long) vertex * (offsets[vertex + 1] - offsets[vertex]);
+    }
+    checkEqual("graph block's last near offset", offsets[offsets.length - 1], edgeCount);
+    return sum;
+  }
+
+  private long sumNearDifferences() {
     MemorySegment sources = getNearSources();
     int edgeCount = getNearEdgeCount();
-    checkEqual("graph block's first near offset", offsets.get(INT32, 0), 0);
-    int edge = 0;
-    for (int vertex = 0; vertex < degrees.length; vertex++) {
-      int end = offsets.getAtIndex(INT32, vertex + 1L);
-      checkRange("a near offset in a graph block", end, edge, edgeCount);
-      for (; edge != end; edge++) {
-        int source = vertex + sources.getAtIndex(INT16, edge);
-        checkRange("a near source in a graph block", source, 0, degrees.length - 1);
-        degrees[source]++;
-      }
+    checkEqual("graph block's near padding", sources.get(INT64, (long) Short.BYTES * edgeCount), 0);
+    short[] chunk = new short[CHUNK_LENGTH];
+    long sum = 0;
+    for (int edge = 0, count; edge < edgeCount; edge += count) {
+      count = Math.min(CHUNK_LENGTH, edgeCount - edge);
+      MemorySegment.copy(sources, INT16, (long) Short.BYTES * edge, chunk, 0, count);
+      sum += sumShorts(chunk, count);
     }
-    checkEqual("graph block's last near offset", edge, edgeCount);
-    checkEqual("graph block's near padding", sources.get(INT64, (long) Short.BYTES * edge), 0);
+    return sum;
   }
 
-  private void countFarSources(int[] degrees) {
+  private static int sumShorts(short[] values, int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += values[index];
+    }
+    return sum;
+  }
+
+  private long sumFarSources() {
     MemorySegment sources = getFarSources();
     int edgeCount = getFarEdgeCount();
+    int[] chunk = new int[CHUNK_LENGTH];
+    long sum = 0;
     int rowCount = 0;
-    int endBit = 1;
-    for (int edge = 0; edge < edgeCount; edge++) {
-      int entry = sources.getAtIndex(INT32, edge);
-      int source = entry & Integer.MAX_VALUE;
-      checkRange("a far source in a graph block", source, 0, degrees.length - 1);
-      degrees[source]++;
-      endBit = entry >>> 31;
-      rowCount += endBit;
+    int lastEntry = -1;
+    for (int edge = 0, count; edge < edgeCount; edge += count) {
+      count = Math.min(CHUNK_LENGTH, edgeCount - edge);
+      MemorySegment.copy(sources, INT32, (long) Integer.BYTES * edge, chunk, 0, count);
+      sum += sumSources(chunk, count);
+      rowCount += countEndBits(chunk, count);
+      lastEntry = chunk[count - 1];
     }
-    checkEqual("the end bit of a graph block's last far source", endBit, 1);
+    checkEqual("the end bit of a graph block's last far source", lastEntry >>> 31, 1);
     checkEqual("graph block's end bit count", rowCount, getFarRowCount());
+    return sum;
+  }
+
+  private static long sumSources(int[] entries, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += entries[index] & Integer.MAX_VALUE;
+    }
+    return sum;
+  }
+
+  private static int countEndBits(int[] entries, int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += entries[index] >>> 31;
+    }
+    return sum;
   }
 
   @Override
@@ -156,6 +201,11 @@ public final class GraphBlock implements GraphUnit {
     return outDegrees.getAtIndex(INT32, vertex);
   }
 
+  /** Returns the {@link #INT32} out-degree of each vertex. */
+  public MemorySegment getOutDegrees() {
+    return outDegrees;
+  }
+
   /** Returns the {@link #INT32} start of each near row, followed by the near edge count. */
   public MemorySegment getNearOffsets() {
     return header.sliceSection(block, Section.NEAR_OFFSETS);
@@ -176,18 +226,63 @@ public final class GraphBlock implements GraphUnit {
     return header.sliceSection(block, Section.WEIGHTS);
   }
 
-  /** Returns the global index of each far row's target, strictly ascending. */
+  /**
+   * Returns the global index of each far row's target, strictly ascending.
+   *
+   * @throws IllegalArgumentException if the targets are malformed
+   */
   public long[] readFarTargets() {
+    long[] targets = new long[getFarRowCount()];
+    visitFarTargets(
+        (firstRow, chunk, count) -> System.arraycopy(chunk, 0, targets, firstRow, count));
+    return targets;
+  }
+
+  /** As {@link #readFarTargets()} for the ascending {@code rows}. */
+  public long[] readFarTargets(int[] rows) {
+    long[] targets = new long[rows.length];
+    int[] cursor = {0};
+    visitFarTargets((firstRow, chunk, count) -> {
+      for (; cursor[0] < rows.length && rows[cursor[0]] < firstRow + count; cursor[0]++) {
+        targets[cursor[0]] = chunk[rows[cursor[0]] - firstRow];
+      }
+    });
+    return targets;
+  }
+
+  /** Receives the targets of {@code count} consecutive far rows, in a reused array. */
+  public interface TargetConsumer {
+    void acceptTargets(int firstRow, long[] targets, int count);
+  }
+
+  /** As {@link #readFarTargets()}, in chunks. */
+  public void visitFarTargets(TargetConsumer consumer) {
     Varints.Reader reader =
         new Varints.Reader("far targets", header.sliceSection(block, Section.FAR_TARGETS));
-    long[] targets = new long[getFarRowCount()];
-    long target = 0;
-    for (int row = 0; row < targets.length; row++) {
-      target += reader.readBounded("a gap", Math.min(row, 1), graphVertexCount - 1 - target);
-      targets[row] = target;
+    long[] chunk = new long[CHUNK_LENGTH];
+    long previous = 0;
+    for (int row = 0, count; row < getFarRowCount(); row += count) {
+      count = Math.min(CHUNK_LENGTH, getFarRowCount() - row);
+      reader.readVarints(chunk, 0, count);
+      previous = accumulateGaps(chunk, count, row, previous);
+      consumer.acceptTargets(row, chunk, count);
     }
     reader.checkEnd();
-    return targets;
+  }
+
+  /** Replaces the first {@code count} gaps by their targets, and returns the last of these. */
+  private long accumulateGaps(long[] gaps, int count, int firstRow, long previous) {
+    long target = previous;
+    for (int index = 0; index < count; index++) {
+      checkRange(
+          "a gap in a graph block's far targets",
+          gaps[index],
+          Math.min(firstRow + index, 1),
+          graphVertexCount - 1 - target);
+      target += gaps[index];
+      gaps[index] = target;
+    }
+    return target;
   }
 
   /** Throws {@link IllegalArgumentException} if the ids are malformed. */

@@ -61,9 +61,10 @@ final class IdCodec {
 
   private static long[] readIntegers(Varints.Reader reader, int idCount) {
     long[] ids = new long[idCount];
+    reader.readVarints(ids, 0, idCount);
     long id = 0;
     for (int index = 0; index < idCount; index++) {
-      long zigzag = reader.readVarint();
+      long zigzag = ids[index];
       id += (zigzag >>> 1) ^ -(zigzag & 1);
       ids[index] = id;
     }

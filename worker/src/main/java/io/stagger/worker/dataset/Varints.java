@@ -6,12 +6,12 @@ import java.util.Arrays;
 
 /** Unsigned LEB128 numbers. */
 final class Varints {
+  private static final int MAX_VARINT_BYTES = 10;
+
   private Varints() {}
 
   /** Appends to a growing array. */
   static final class Writer {
-    private static final int MAX_VARINT_BYTES = 10;
-
     private byte[] bytes = new byte[64];
     private int byteCount;
 
@@ -48,6 +48,7 @@ final class Varints {
   static final class Reader {
     private final String sectionName;
     private final MemorySegment section;
+    private final byte[] window = new byte[4096];
     private long position;
 
     Reader(String sectionName, MemorySegment section) {
@@ -66,6 +67,48 @@ final class Varints {
         }
       }
       throw createFailure("a varint exceeds 10 bytes");
+    }
+
+    /** Reads {@code count} varints to {@code values}, from {@code firstValue}. */
+    void readVarints(long[] values, int firstValue, int count) {
+      int end = firstValue + count;
+      for (int index = firstValue; index < end; ) {
+        // Each remaining varint has at least one byte.
+        int byteCount =
+            (int) Math.min(section.byteSize() - position, Math.min(window.length, end - index));
+        MemorySegment.copy(section, ValueLayout.JAVA_BYTE, position, window, 0, byteCount);
+        index = byteCount > MAX_VARINT_BYTES ? decodeWindow(byteCount, values, index) : index;
+        if (index < end) {
+          values[index++] = readVarint();
+        }
+      }
+    }
+
+    /**
+     * Decodes the complete varints among the first {@code byteCount} bytes of the window, without a
+     * branch on their lengths. Returns the index after the last value.
+     */
+    private int decodeWindow(int byteCount, long[] values, int firstValue) {
+      byte[] bytes = window;
+      int index = firstValue;
+      long value = 0;
+      int shift = 0;
+      int allShifts = 0;
+      for (int offset = 0; offset < byteCount; offset++) {
+        int next = bytes[offset];
+        int continuationMask = next >> 7;
+        value |= (next & 0x7FL) << shift;
+        values[index] = value;
+        index += 1 + continuationMask;
+        value &= continuationMask;
+        allShifts |= shift;
+        shift = (shift + 7) & continuationMask;
+      }
+      if (allShifts >= Long.SIZE) {
+        throw createFailure("a varint exceeds 10 bytes");
+      }
+      position += byteCount - shift / 7;
+      return index;
     }
 
     /** Reads a varint that must be from {@code minimum} to {@code maximum}. */

@@ -48,19 +48,42 @@ final class ByteCursor {
     }
   }
 
-  /** Writes a range of ascending {@code values} as gaps, the first of them from {@code base}. */
-  void writeGaps(int[] values, int from, int to, int base) {
+  /**
+   * Writes a range of {@code values} as gaps modulo {@code modulus}, the first of them from {@code
+   * base}. The values exceed {@code base} by less than the modulus. Needs one spare byte.
+   */
+  void writeGaps(int[] values, int from, int to, int base, int modulus) {
     int previous = base;
     for (int index = from; index < to; index++) {
-      writeVarint(values[index] - previous);
+      int difference = values[index] - previous;
+      int gap = difference + (modulus & (difference >> 31));
       previous = values[index];
+      if (gap < 1 << 14) {
+        // One and two bytes alternate at random, so they share a branch.
+        int isLong = (0x7F - gap) >>> 31;
+        bytes[offset] = (byte) ((gap & 0x7F) | (isLong << 7));
+        bytes[offset + 1] = (byte) (gap >>> 7);
+        offset += 1 + isLong;
+      } else {
+        writeVarint(gap);
+      }
     }
   }
 
-  void readGaps(int[] values, int count) {
+  void readGaps(int[] values, int count, int modulus) {
     int value = 0;
     for (int index = 0; index < count; index++) {
-      value += readVarint();
+      int first = bytes[offset];
+      int second = bytes[offset + (first >>> 31)];
+      int gap;
+      if (second >= 0) {
+        gap = (first & 0x7F) | ((second << 7) & (first >> 31));
+        offset += 1 + (first >>> 31);
+      } else {
+        gap = readVarint();
+      }
+      value += gap - modulus;
+      value += modulus & (value >> 31);
       values[index] = value;
     }
   }

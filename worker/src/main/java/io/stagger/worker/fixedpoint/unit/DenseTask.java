@@ -7,7 +7,13 @@ import io.stagger.worker.dataset.GraphBlock;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 
-/** One task of a linear job that visits all of a unit's edges, and selects its slow vertices. */
+/**
+ * One task of a linear job that visits all of a unit's edges, and selects its slow vertices.
+ *
+ * <p>The second sweep follows the first at a distance of one tile, so it finds its data in the
+ * cache. The far edges read their sources at random, and so get {@link ShortFloats} changes, which
+ * fit in the cache too. Each value is adjusted to match its rounded change, so nothing is lost.
+ */
 final class DenseTask {
   /** A candidate has changed this many times as much as the others, relative to its size. */
   private static final double MIN_ACTIVITY_RATIO = 6;
@@ -19,16 +25,24 @@ final class DenseTask {
   private final GraphBlock block;
   private final VertexProgram program;
   private final VertexState state;
-  private final EdgeBuffer tile;
 
   /** By vertex: the unpublished change of its contribution. */
-  private final double[] contributionChanges;
+  private final short[] contributionChanges;
 
   /** By vertex: the magnitude of its change in all sweeps. */
-  private final double[] activities;
+  private final short[] activities;
 
-  /** The values before the last sweep. */
-  private final double[] previousValues;
+  /** By vertex: its change in the last sweep, in two parts, and then by rounding. */
+  private final short[] sweepChanges;
+
+  private final short[] sweepRemainders;
+  private final short[] roundingChanges;
+
+  /** The values of one tile before its last sweep. */
+  private final double[] previousValues = new double[EdgeBuffer.TILE_VERTICES];
+
+  /** A tile, with its values before the task. */
+  private record Tile(EdgeBuffer edges, double[] initialValues) {}
 
   private double firstChange;
   private double totalActivity;
@@ -44,10 +58,11 @@ final class DenseTask {
     this.block = block;
     this.program = program;
     this.state = state;
-    tile = state.createBuffer();
-    contributionChanges = Scratch.getDoubles(0, block.getVertexCount());
-    activities = Scratch.getDoubles(1, block.getVertexCount());
-    previousValues = Scratch.getDoubles(2, block.getVertexCount());
+    contributionChanges = Scratch.getShorts(0, block.getVertexCount());
+    activities = Scratch.getShorts(1, block.getVertexCount());
+    sweepChanges = Scratch.getShorts(2, block.getVertexCount());
+    sweepRemainders = Scratch.getShorts(3, block.getVertexCount());
+    roundingChanges = Scratch.getShorts(4, block.getVertexCount());
   }
 
   /** Returns the change of the first sweep, which is about the residual before it. */
@@ -67,29 +82,59 @@ final class DenseTask {
   void sweepTiles() {
     Runnable onInvalid = () -> hasRejectedUpdate = true;
     double[] values = state.getValues();
-    for (int from = 0; from < values.length; from = tile.endVertex) {
-      tile.loadTile(from);
-      int count = tile.endVertex - from;
-      System.arraycopy(state.getContributions(), from, contributionChanges, from, count);
-      System.arraycopy(values, from, activities, from, count);
-      firstChange += state.sweepTile(tile, onInvalid);
-    }
-    for (int from = 0; from < values.length; from = tile.endVertex) {
-      tile.loadTile(from);
-      System.arraycopy(values, from, previousValues, from, tile.endVertex - from);
-      lastChange += state.sweepTile(tile, onInvalid);
-      totalActivity += subtractCopies(from, tile.endVertex);
+    Tile[] tiles = {createTile(), createTile()};
+    int tileCount = Math.ceilDiv(values.length, EdgeBuffer.TILE_VERTICES);
+    for (int index = 0; index <= tileCount; index++) {
+      if (index < tileCount) {
+        Tile tile = tiles[index % 2];
+        tile.edges.loadTile(index * EdgeBuffer.TILE_VERTICES);
+        copyValues(tile.edges, tile.initialValues);
+        firstChange += state.sweepTile(tile.edges, onInvalid);
+      }
+      if (index > 0) {
+        Tile tile = tiles[(index - 1) % 2];
+        copyValues(tile.edges, previousValues);
+        lastChange += state.sweepTile(tile.edges, onInvalid);
+        totalActivity += recordActivities(tile);
+        lastChange +=
+            job.getKernel()
+                .roundChanges(
+                    tile.edges,
+                    program,
+                    tile.initialValues,
+                    values,
+                    state.getContributions(),
+                    contributionChanges,
+                    roundingChanges);
+      }
     }
   }
 
-  private double subtractCopies(int from, int to) {
+  private Tile createTile() {
+    return new Tile(state.createBuffer(), new double[EdgeBuffer.TILE_VERTICES]);
+  }
+
+  private void copyValues(EdgeBuffer tile, double[] copy) {
+    System.arraycopy(
+        state.getValues(), tile.firstVertex, copy, 0, tile.endVertex - tile.firstVertex);
+  }
+
+  /** Returns their sum. */
+  private double recordActivities(Tile tile) {
     double[] values = state.getValues();
-    double[] contributions = state.getContributions();
+    double[] initialValues = tile.initialValues;
+    int first = tile.edges.firstVertex;
     double sum = 0;
-    for (int vertex = from; vertex < to; vertex++) {
-      contributionChanges[vertex] = contributions[vertex] - contributionChanges[vertex];
-      activities[vertex] = Math.abs(values[vertex] - activities[vertex]);
-      sum += activities[vertex];
+    for (int row = 0, count = tile.edges.endVertex - first; row < count; row++) {
+      double value = values[first + row];
+      double activity = Math.abs(value - initialValues[row]);
+      activities[first + row] = ShortFloats.encodeNearest(activity);
+      double change = value - previousValues[row];
+      short code = ShortFloats.encodeNearest(change);
+      sweepChanges[first + row] = code;
+      sweepRemainders[first + row] =
+          ShortFloats.encodeNearest(change - ShortFloats.decodeValue(code));
+      sum += activity;
     }
     return sum;
   }
@@ -107,13 +152,14 @@ final class DenseTask {
     SlowSubgraph subgraph = new SlowSubgraph(job.getJob(), program, edges);
     for (int index = 0; index < edges.vertices().getCount(); index++) {
       int vertex = edges.vertices().getVertex(index);
-      double previousContribution = program.map(vertex, previousValues[vertex]);
+      double sweepChange =
+          ShortFloats.decodeValue(sweepChanges[vertex])
+              + ShortFloats.decodeValue(sweepRemainders[vertex]);
+      double roundingChange = ShortFloats.decodeValue(roundingChanges[vertex]);
       subgraph.addSweepChanges(
-          index,
-          state.getContributions()[vertex] - previousContribution,
-          contributionChanges[vertex]);
+          index, sweepChange, roundingChange, ShortFloats.decodeValue(contributionChanges[vertex]));
       contributionChanges[vertex] = 0;
-      lastChange -= Math.abs(state.getValues()[vertex] - previousValues[vertex]);
+      lastChange -= Math.abs(sweepChange) + Math.abs(roundingChange);
     }
     return subgraph;
   }
@@ -123,46 +169,66 @@ final class DenseTask {
     double newActivity = 0;
     for (int index = 0; index < candidates.getCount(); index++) {
       int vertex = candidates.getVertex(index);
-      newActivity += previousCandidates.findIndex(vertex) < 0 ? activities[vertex] : 0;
+      newActivity += previousCandidates.findIndex(vertex) < 0 ? getActivity(vertex) : 0;
     }
     return newActivity <= MAX_UNCOVERED_SHARE * otherActivity;
   }
 
   private SlowEdges extractEdges(VertexSet candidates, SourceIndex.Rows rows) {
-    SlowEdges.Builder builder = new SlowEdges.Builder(block, tile, candidates);
+    SlowEdges.Builder builder = new SlowEdges.Builder(block, state.createBuffer(), candidates);
     for (int index = 0; index < candidates.getCount(); index++) {
       builder.addNearRow(index);
     }
     builder.addFarRows();
-    return builder.build(rows);
+    return builder.build(rows, job.getGraph());
+  }
+
+  private double getActivity(int vertex) {
+    return ShortFloats.decodeValue(activities[vertex]);
   }
 
   private VertexSet selectCandidates(SlowSubgraph previous) {
     otherActivity = totalActivity;
     for (int index = 0; index < previous.getVertices().getCount(); index++) {
       int vertex = previous.getVertices().getVertex(index);
-      otherActivity -= activities[vertex];
-      activities[vertex] += previous.getActivity(index);
+      otherActivity -= getActivity(vertex);
+      activities[vertex] =
+          ShortFloats.encodeNearest(getActivity(vertex) + previous.getActivity(index));
     }
+    // The rounded activities of the slow vertices must not cancel the others.
+    otherActivity = Math.max(otherActivity, ShortFloats.MEAN_RELATIVE_ERROR * totalActivity);
     long unitSize = block.getEdgeCount() + (long) SlowSubgraph.VERTEX_SIZE * block.getVertexCount();
-    double threshold = MIN_ACTIVITY_RATIO * Math.max(0, otherActivity) / unitSize;
-    MemorySegment offsets = block.getNearOffsets();
+    double threshold = MIN_ACTIVITY_RATIO * otherActivity / unitSize;
     IntArrayList candidates = new IntArrayList();
-    for (int vertex = 0, count = block.getVertexCount(); vertex < count; vertex++) {
-      if (activities[vertex] > threshold * (SlowSubgraph.VERTEX_SIZE + 1)
-          && isCandidate(vertex, offsets, threshold)) {
-        candidates.add(vertex);
-      }
+    int[] offsets = new int[EdgeBuffer.TILE_VERTICES + 1];
+    int[] outDegrees = new int[EdgeBuffer.TILE_VERTICES];
+    int[] selected = new int[EdgeBuffer.TILE_VERTICES];
+    for (int first = 0, count; first < block.getVertexCount(); first += count) {
+      count = Math.min(EdgeBuffer.TILE_VERTICES, block.getVertexCount() - first);
+      long byteOffset = (long) Integer.BYTES * first;
+      MemorySegment.copy(block.getNearOffsets(), INT32, byteOffset, offsets, 0, count + 1);
+      MemorySegment.copy(block.getOutDegrees(), INT32, byteOffset, outDegrees, 0, count);
+      int selectedCount = selectInTile(first, count, offsets, outDegrees, threshold, selected);
+      candidates.addElements(candidates.size(), selected, 0, selectedCount);
     }
     return new VertexSet(candidates.toIntArray());
   }
 
-  /** Each selection reads a candidate's near row, which is long for the hubs that change most. */
-  private boolean isCandidate(int vertex, MemorySegment offsets, double threshold) {
-    int outDegree = block.getOutDegree(vertex);
-    int inDegree = offsets.getAtIndex(INT32, vertex + 1L) - offsets.getAtIndex(INT32, vertex);
-    return outDegree > 0
-        && activities[vertex] > threshold * (SlowSubgraph.VERTEX_SIZE + outDegree + inDegree / 4.0);
+  /**
+   * Returns the number of candidates that it stores in {@code selected}. A vertex's size includes
+   * its near row, which each extraction reads, and which is long for the hubs that change most.
+   */
+  private int selectInTile(
+      int first, int count, int[] offsets, int[] outDegrees, double threshold, int[] selected) {
+    int selectedCount = 0;
+    for (int row = 0; row < count; row++) {
+      int size =
+          SlowSubgraph.VERTEX_SIZE + outDegrees[row] + ((offsets[row + 1] - offsets[row]) >> 2);
+      long signs = Double.doubleToRawLongBits(threshold * size - getActivity(first + row));
+      selected[selectedCount] = first + row;
+      selectedCount += (int) ((signs & -outDegrees[row]) >>> 63);
+    }
+    return selectedCount;
   }
 
   void publishChanges(Outbox outbox) {

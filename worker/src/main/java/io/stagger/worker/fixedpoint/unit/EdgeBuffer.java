@@ -12,7 +12,7 @@ import java.lang.foreign.MemorySegment;
  * segment access is slow until it is fully compiled. The copy also streams the rows into the cache.
  */
 final class EdgeBuffer {
-  static final int TILE_VERTICES = 1024;
+  static final int TILE_VERTICES = 4096;
   static final int MAX_FAR_EDGES = 2048;
 
   final boolean isWeighted;
@@ -24,6 +24,9 @@ final class EdgeBuffer {
   short[] nearSources = new short[0];
 
   final int[] farSources = new int[MAX_FAR_EDGES];
+
+  /** A kernel's temporary value for each far edge. */
+  final double[] farTerms = new double[Kernel.CHUNK_EDGES];
 
   /** The weights of the edges that were loaded last. */
   double[] weights = new double[0];

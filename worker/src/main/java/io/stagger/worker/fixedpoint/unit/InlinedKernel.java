@@ -2,7 +2,6 @@ package io.stagger.worker.fixedpoint.unit;
 
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.fixedpoint.VertexProgram;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Kernel#create} also copies this class, so it must have no lambda and no nested class. */
@@ -107,6 +106,41 @@ final class InlinedKernel extends Kernel {
   }
 
   @Override
+  double roundChanges(
+      EdgeBuffer tile,
+      VertexProgram program,
+      double[] initialValues,
+      double[] values,
+      double[] contributions,
+      short[] changes,
+      short[] valueMoves) {
+    int firstVertex = tile.firstVertex;
+    double norm = 0;
+    for (int vertex = firstVertex, end = tile.endVertex; vertex < end; vertex++) {
+      double initialValue = initialValues[vertex - firstVertex];
+      double valueChange = values[vertex] - initialValue;
+      double change = program.map(vertex, valueChange);
+      short code = ShortFloats.encodeNearest(change);
+      // The addend avoids a branch on a change of 0, which then keeps its value.
+      double divisor = Math.abs(change) + Double.MIN_NORMAL;
+      double next =
+          values[vertex]
+              + valueChange
+                  * ((Math.abs(ShortFloats.decodeValue(code)) - Math.abs(change)) / divisor);
+      if (!job.isValidValue(next)) {
+        code = ShortFloats.encodeTowardZero(change);
+        next = initialValue + valueChange * (Math.abs(ShortFloats.decodeValue(code)) / divisor);
+      }
+      changes[vertex] = code;
+      valueMoves[vertex] = ShortFloats.encodeNearest(next - values[vertex]);
+      norm += Math.abs(next - values[vertex]);
+      values[vertex] = next;
+      contributions[vertex] = program.map(vertex, next);
+    }
+    return norm;
+  }
+
+  @Override
   void mapValues(VertexProgram program, double[] values, double[] contributions) {
     for (int vertex = 0; vertex < values.length; vertex++) {
       contributions[vertex] = program.map(vertex, values[vertex]);
@@ -119,26 +153,38 @@ final class InlinedKernel extends Kernel {
     double[] weights = edges.weights;
     boolean isWeighted = edges.isWeighted;
     int mask = contributions.length - 1;
-    Arrays.fill(rows, 0, edgeCount + 1, identity);
-    int row = 0;
+    // The loads miss the cache, and overlap only in a loop of their own.
+    double[] terms = edges.farTerms;
     for (int edge = 0; edge < edgeCount; edge++) {
       double term = contributions[sources[edge] & mask];
-      rows[row] = job.combine(rows[row], isWeighted ? job.applyWeight(term, weights[edge]) : term);
-      row += sources[edge] >>> 31;
+      terms[edge] = isWeighted ? job.applyWeight(term, weights[edge]) : term;
     }
+    long identityBits = Double.doubleToRawLongBits(identity);
+    double total = identity;
+    int row = 0;
+    for (int edge = 0; edge < edgeCount; edge++) {
+      total = job.combine(total, terms[edge]);
+      rows[row] = total;
+      long endMask = sources[edge] >> 31;
+      total =
+          Double.longBitsToDouble(
+              (Double.doubleToRawLongBits(total) & ~endMask) | (identityBits & endMask));
+      row -= (int) endMask;
+    }
+    rows[row] = total;
     return row;
   }
 
   @Override
-  int sumFarEdges(EdgeBuffer edges, int edgeCount, double[] contributions, double[] rows) {
+  int sumFarEdges(EdgeBuffer edges, int edgeCount, short[] changes, double[] rows) {
     int[] sources = edges.farSources;
     double[] weights = edges.weights;
     boolean isWeighted = edges.isWeighted;
-    int mask = contributions.length - 1;
+    int mask = changes.length - 1;
     double sum = 0;
     int rowCount = 0;
     for (int edge = 0; edge < edgeCount; edge++) {
-      double term = contributions[sources[edge] & mask];
+      double term = ShortFloats.decodeValue(changes[sources[edge] & mask]);
       sum += isWeighted ? job.applyWeight(term, weights[edge]) : term;
       rows[rowCount] = sum;
       rowCount += sources[edge] >>> 31;

@@ -74,6 +74,21 @@ abstract class Kernel {
       double[] nextContributions,
       @Nullable Runnable onInvalid);
 
+  /**
+   * Stores the {@link ShortFloats} change of each contribution of a linear job's {@code tile}, and
+   * moves each value so that this change is exact. Returns the L1 norm of the moves.
+   *
+   * @param initialValues the values before the change, from the tile's first vertex
+   */
+  abstract double roundChanges(
+      EdgeBuffer tile,
+      VertexProgram program,
+      double[] initialValues,
+      double[] values,
+      double[] contributions,
+      short[] changes,
+      short[] valueMoves);
+
   abstract void mapValues(VertexProgram program, double[] values, double[] contributions);
 
   /**
@@ -84,10 +99,11 @@ abstract class Kernel {
       EdgeBuffer edges, int edgeCount, double[] contributions, double[] rows);
 
   /**
-   * As {@link #combineFarEdges} for a linear job, from differences of prefix sums. That is faster,
-   * but a row's rounding error is relative to all the edges, so certificates do not use it.
+   * As {@link #combineFarEdges} for the {@link ShortFloats} changes of a linear job, from
+   * differences of prefix sums. That is faster, but a row's rounding error is relative to all the
+   * edges, so certificates do not use it.
    */
-  abstract int sumFarEdges(EdgeBuffer edges, int edgeCount, double[] contributions, double[] rows);
+  abstract int sumFarEdges(EdgeBuffer edges, int edgeCount, short[] changes, double[] rows);
 
   /** Combines {@code count} entries into {@code output}, at their positions minus {@code base}. */
   abstract void scatterValues(

@@ -1,9 +1,8 @@
 package io.stagger.worker.fixedpoint.unit;
 
-import java.util.Arrays;
 import java.util.List;
 
-/** Merges strictly ascending lists with a bitmap, so its time does not depend on their number. */
+/** Merges lists of any order with a bitmap, so its time does not depend on their number. */
 final class ListMerger {
   /** The entries of {@code values} from {@code from} inclusive to {@code to} exclusive. */
   record Range(int[] values, int from, int to) {}
@@ -15,14 +14,6 @@ final class ListMerger {
    * lists by its index in the result. All values are below {@code limit}.
    */
   static int[] mergeLists(List<Range> lists, int limit) {
-    if (lists.size() == 1) {
-      Range list = lists.getFirst();
-      int[] merged = Arrays.copyOfRange(list.values, list.from, list.to);
-      for (int index = 0; index < merged.length; index++) {
-        list.values[list.from + index] = index;
-      }
-      return merged;
-    }
     long[] words = new long[Math.ceilDiv(limit, Long.SIZE)];
     for (Range list : lists) {
       markValues(list, words);

@@ -3,7 +3,6 @@ package io.stagger.worker.fixedpoint.unit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Combines the changes or minima that the units of one source publish, until they are drained. It
@@ -14,12 +13,14 @@ public final class Outbox {
   private final UnitJob job;
   private final SourceIndex index;
   private final Accumulator[] stripes;
+  private final UrgentLog urgentLog;
 
   Outbox(UnitJob job, SourceIndex index) {
     this.job = job;
     this.index = index;
     stripes = new Accumulator[index.getStripeCount()];
-    Arrays.setAll(stripes, stripe -> new Accumulator(job, index.getLayout(stripe)));
+    Arrays.setAll(stripes, stripe -> Accumulator.create(job, index.getLayout(stripe)));
+    urgentLog = new UrgentLog(job.getGraph().getUnitCount());
   }
 
   SourceIndex getIndex() {
@@ -32,12 +33,13 @@ public final class Outbox {
 
   /** Returns the L1 norm of the unsent changes for a unit, or about the count of unsent minima. */
   public double getPendingChange(int destinationUnit) {
-    return getStripe(destinationUnit).getPendingChange(index.findList(destinationUnit));
+    return getStripe(destinationUnit).getPendingChange(index.findList(destinationUnit))
+        + urgentLog.getChange(destinationUnit);
   }
 
   /** Returns the sum of {@link #getPendingChange(int)} over all units. */
   public double getPendingChange() {
-    double sum = 0;
+    double sum = getUrgentChange();
     for (int stripe = 0; stripe < stripes.length; stripe++) {
       for (int list = 0; list < index.getLayout(stripe).getListCount(); list++) {
         sum += stripes[stripe].getPendingChange(list);
@@ -48,14 +50,16 @@ public final class Outbox {
 
   /** Returns the sum of {@link #getUrgentChange(int)} over all units. */
   public double getUrgentChange() {
-    return IntStream.range(0, job.getGraph().getUnitCount())
-        .mapToDouble(this::getUrgentChange)
-        .sum();
+    double sum = 0;
+    for (int unit = 0; unit < job.getGraph().getUnitCount(); unit++) {
+      sum += urgentLog.getChange(unit);
+    }
+    return sum;
   }
 
   /** Returns the urgent part of {@link #getPendingChange(int)}, before any cancellation. */
   public double getUrgentChange(int destinationUnit) {
-    return getStripe(destinationUnit).getUrgentChange(index.findList(destinationUnit));
+    return urgentLog.getChange(destinationUnit);
   }
 
   /**
@@ -66,19 +70,26 @@ public final class Outbox {
    */
   public List<Section> drainSections(int[] destinationUnits, double residual) {
     double threshold = job.computeSendThreshold(residual);
-    List<Section> sections = new ArrayList<>();
+    List<Section> sections = drainUrgentSections(destinationUnits);
     for (int unit : destinationUnits) {
       getStripe(unit).drainList(index.findList(unit), threshold, sections);
     }
     return sections;
   }
 
-  /** As {@link #drainSections} for the urgent changes, in time proportional to their count. */
+  /**
+   * As {@link #drainSections} for the urgent changes, in time proportional to their count. The
+   * sections are {@linkplain Section#EXPLICIT explicit}.
+   */
   public List<Section> drainUrgentSections(int[] destinationUnits) {
     List<Section> sections = new ArrayList<>();
+    SectionCodec codec = SectionCodec.getThreadInstance();
     for (int unit : destinationUnits) {
-      if (getUrgentChange(unit) != 0) {
-        getStripe(unit).drainUrgentChanges(index.findList(unit), sections);
+      if (getUrgentChange(unit) != 0 && getStripe(unit) instanceof ChangeAccumulator stripe) {
+        int[] positions = urgentLog.takeChanges(unit, codec);
+        if (positions.length > 0) {
+          sections.add(stripe.encodeUrgentChanges(index.findList(unit), positions, codec));
+        }
       }
     }
     return sections;
@@ -86,6 +97,7 @@ public final class Outbox {
 
   /** Discards all content, for a new epoch. */
   public void clear() {
+    urgentLog.clear();
     for (Accumulator stripe : stripes) {
       stripe.clear();
     }
@@ -98,23 +110,21 @@ public final class Outbox {
 
   /** Moves the urgent changes for {@code unit} to the entries of {@code codec}, and counts them. */
   int takeUrgentChanges(int unit, SectionCodec codec) {
-    return getStripe(unit).takeUrgentChanges(index.findList(unit), codec);
+    return getUrgentChange(unit) == 0 ? 0 : urgentLog.takeChanges(unit, codec).length;
+  }
+
+  UrgentLog getUrgentLog() {
+    return urgentLog;
   }
 
   /** Returns the consumer of all far rows of {@code unit}. */
   VertexState.RowConsumer createPublisher(int unit) {
     SourceIndex.Rows rows = index.getRows(unit);
-    return (firstRow, values, count) -> addRows(rows, firstRow, values, 0, count, false);
+    return (firstRow, values, count) -> addRows(rows, firstRow, values, count);
   }
 
   /** Adds {@code count} values to the rows from {@code firstRow}, and may overwrite them. */
-  void addRows(
-      SourceIndex.Rows rows,
-      int firstRow,
-      double[] values,
-      int firstValue,
-      int count,
-      boolean isUrgent) {
+  private void addRows(SourceIndex.Rows rows, int firstRow, double[] values, int count) {
     int[] stripeStarts = rows.stripeStarts();
     int endRow = firstRow + count;
     // Any of several empty stripes that start at firstRow precedes the one that contains it.
@@ -122,8 +132,7 @@ public final class Outbox {
     for (int stripe = found >= 0 ? found : -found - 2, row = firstRow; row < endRow; stripe++) {
       int length = Math.min(endRow, stripeStarts[stripe + 1]) - row;
       if (length > 0) {
-        stripes[stripe].addEntries(
-            values, firstValue + row - firstRow, rows.positions(), row, length, isUrgent);
+        stripes[stripe].addEntries(values, row - firstRow, rows.positions(), row, length);
         row += length;
       }
     }

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /**
  * Combines the sections of several sources for one destination unit into those of one source.
- * Sections of any other source pass through unchanged. Thread-safe.
+ * Urgent sections and those of any other source pass through unchanged. Thread-safe.
  */
 public final class Relay {
   private final UnitJob job;
@@ -29,10 +29,11 @@ public final class Relay {
       positionMaps.put(list.getSource(), positions);
       ranges.add(new ListMerger.Range(positions, 0, positions.length));
     }
-    int[] merged =
-        ListMerger.mergeLists(ranges, job.getGraph().getUnitVertexCount(destinationUnit));
-    targets = TargetList.encodeTargets(destinationUnit, source, merged, 0, merged.length, 0);
-    accumulator = new Accumulator(job, new TargetLayout(targets));
+    int vertexCount = job.getGraph().getUnitVertexCount(destinationUnit);
+    int[] merged = ListMerger.mergeLists(ranges, vertexCount);
+    targets =
+        TargetList.encodeTargets(destinationUnit, source, merged, 0, merged.length, 0, vertexCount);
+    accumulator = Accumulator.create(job, new TargetLayout(targets));
   }
 
   public TargetList listTargets() {
@@ -61,8 +62,7 @@ public final class Relay {
     }
     SectionCodec codec = SectionCodec.getThreadInstance();
     int count = codec.decodeEntries(section, getPositionMap(section));
-    accumulator.addEntries(
-        codec.getValues(), 0, codec.getPositions(), 0, count, section.isUrgent());
+    accumulator.addEntries(codec.getValues(), 0, codec.getPositions(), 0, count);
   }
 
   /** Has the contract of {@link Outbox#getPendingChange(int)}. */
@@ -72,7 +72,7 @@ public final class Relay {
 
   /** Has the contract of {@link Outbox#getUrgentChange(int)}. */
   public double getUrgentChange() {
-    return accumulator.getUrgentChange(0) + forwardedSections.getUrgentChange();
+    return forwardedSections.getUrgentChange();
   }
 
   /** Has the contract of {@link Outbox#drainSections}. */
@@ -84,9 +84,7 @@ public final class Relay {
 
   /** Has the contract of {@link Outbox#drainUrgentSections}. */
   public List<Section> drainUrgentSections() {
-    List<Section> sections = forwardedSections.takeUrgentSections();
-    accumulator.drainUrgentChanges(0, sections);
-    return sections;
+    return forwardedSections.takeUrgentSections();
   }
 
   /** Returns sections that equal {@code totals} in sum. It changes no state. */

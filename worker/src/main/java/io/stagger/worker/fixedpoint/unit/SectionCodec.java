@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A section starts with a byte for its kind and its position encoding, the upper 16 bits of its
  * float64 norm, a varint for the rounding depth of totals, and one for its entry count. The
- * positions follow: nothing if the section is dense, a bitmap up to the last entry, or varint gaps.
+ * positions follow: nothing if the section is dense, a bitmap up to the last entry, varint gaps, or
+ * for urgent changes unordered varints. A bitmap omits its zero bytes: each 64 positions have one
+ * byte that marks their other bytes, which follow it.
  *
  * <p>Minima and totals are float64. Compact totals have {@link FloatFormat#COMPACT} values, and
  * their norm bounds their L1 error. Changes come in blocks of 16: a byte for the block's binary
@@ -24,6 +26,10 @@ final class SectionCodec {
   private static final int DENSE = 0;
   private static final int BITMAP = 1;
   private static final int GAPS = 2;
+  private static final int UNORDERED = 3;
+
+  /** With a greater mean gap, a byte for each gap is smaller than a bitmap. */
+  private static final int MAX_BITMAP_GAP = 12;
 
   private static final int FIXED_HEADER_BYTES = 3;
   private static final int BLOCK_LENGTH = 16;
@@ -48,6 +54,7 @@ final class SectionCodec {
   private int[] positions = new int[0];
   private double[] values = new double[0];
   private byte[] bytes = new byte[0];
+  private long[] words = new long[0];
 
   private SectionCodec() {}
 
@@ -82,7 +89,7 @@ final class SectionCodec {
     return Double.longBitsToDouble((section[1] & 0xFFL) << 56 | (section[2] & 0xFFL) << 48);
   }
 
-  /** Returns the ascending positions of the entries. */
+  /** Returns the positions of the entries, which ascend unless they are urgent. */
   int[] getPositions() {
     return positions;
   }
@@ -112,6 +119,34 @@ final class SectionCodec {
     return encodeSection(list, rounding.isCompact() ? COMPACT_TOTALS : TOTALS, count, rounding);
   }
 
+  /** As {@link #encodeSection} for urgent changes, whose positions are local indexes. */
+  Section encodeUrgentChanges(int unit, int count) {
+    ByteCursor output = writeHeader(URGENT_CHANGES, UNORDERED, count, 0);
+    for (int entry = 0; entry < count; entry++) {
+      output.writeVarint(positions[entry]);
+    }
+    int end = writeChanges(count, output.getOffset());
+    return new Section(unit, Section.EXPLICIT, Arrays.copyOf(bytes, end));
+  }
+
+  private ByteCursor writeHeader(int kind, int encoding, int count, int depth) {
+    int valueBytes = isQuantized(kind) ? 2 : Double.BYTES;
+    int maxBytes = Math.multiplyExact(count + 3, ByteCursor.MAX_VARINT_BYTES + valueBytes);
+    if (bytes.length < maxBytes) {
+      bytes = new byte[maxBytes];
+    }
+    ByteCursor output = new ByteCursor(bytes);
+    bytes[0] = (byte) (kind << 2 | encoding);
+    double norm = isQuantized(kind) ? sumMagnitudes(values, 0, count) : count;
+    writeNorm(bytes, Double.doubleToRawLongBits(norm));
+    output.skipBytes(FIXED_HEADER_BYTES);
+    if (isTotals(kind)) {
+      output.writeVarint(depth);
+    }
+    output.writeVarint(count);
+    return output;
+  }
+
   private Section encodeSection(TargetList list, int kind, int count, Rounding rounding) {
     int[] addresses = positions;
     if (list.getSource() == Section.EXPLICIT) {
@@ -122,24 +157,12 @@ final class SectionCodec {
       }
     }
     int span = addresses[count - 1] + 1;
-    int encoding = span == count ? DENSE : span / Byte.SIZE < count ? BITMAP : GAPS;
-    int valueBytes = isQuantized(kind) ? 2 : Double.BYTES;
-    int maxBytes = Math.multiplyExact(count + 3, ByteCursor.MAX_VARINT_BYTES + valueBytes);
-    if (bytes.length < maxBytes) {
-      bytes = new byte[maxBytes];
-    }
-    ByteCursor output = new ByteCursor(bytes);
-    bytes[0] = (byte) (kind << 2 | encoding);
-    writeNorm(bytes, Double.doubleToRawLongBits(isQuantized(kind) ? sumMagnitudes(count) : count));
-    output.skipBytes(FIXED_HEADER_BYTES);
-    if (isTotals(kind)) {
-      output.writeVarint(rounding.depth());
-    }
-    output.writeVarint(count);
+    int encoding = span == count ? DENSE : span / MAX_BITMAP_GAP < count ? BITMAP : GAPS;
+    ByteCursor output = writeHeader(kind, encoding, count, rounding.depth());
     if (encoding == BITMAP) {
-      writeBitmap(addresses, count, output.skipBytes(Math.ceilDiv(span, Byte.SIZE)));
+      output.skipBytes(writeBitmap(addresses, count, output.getOffset()) - output.getOffset());
     } else if (encoding == GAPS) {
-      output.writeGaps(addresses, 0, count, 0);
+      output.writeGaps(addresses, 0, count, 0, span);
     }
     int end =
         isQuantized(kind)
@@ -148,19 +171,48 @@ final class SectionCodec {
     return new Section(list.getUnit(), list.getSource(), Arrays.copyOf(bytes, end));
   }
 
-  private double sumMagnitudes(int count) {
-    double sum = 0;
-    for (int entry = 0; entry < count; entry++) {
-      sum += Math.abs(values[entry]);
+  /** Uses two sums, because the latency of an addition would limit one. */
+  static double sumMagnitudes(double[] terms, int from, int to) {
+    double evenSum = 0;
+    double oddSum = (to - from) % 2 == 0 ? 0 : Math.abs(terms[to - 1]);
+    for (int index = from; index < to - 1; index += 2) {
+      evenSum += Math.abs(terms[index]);
+      oddSum += Math.abs(terms[index + 1]);
     }
-    return sum;
+    return evenSum + oddSum;
   }
 
-  private void writeBitmap(int[] addresses, int count, int offset) {
-    Arrays.fill(bytes, offset, offset + addresses[count - 1] / Byte.SIZE + 1, (byte) 0);
-    for (int entry = 0; entry < count; entry++) {
-      bytes[offset + (addresses[entry] >>> 3)] |= (byte) (1 << (addresses[entry] & 7));
+  /** Returns the end offset. */
+  private int writeBitmap(int[] addresses, int count, int firstOffset) {
+    int wordCount = (addresses[count - 1] >>> 6) + 1;
+    if (words.length < wordCount) {
+      words = new long[2 * wordCount];
     }
+    long[] bitmap = words;
+    Arrays.fill(bitmap, 0, wordCount, 0);
+    long bits = 0;
+    for (int entry = 0, previousWord = 0; entry < count; entry++) {
+      int word = addresses[entry] >>> 6;
+      // The word stays in a register, and a mask resets it without a branch.
+      bits = (bits & ~(long) ((previousWord - word) >> 31)) | 1L << addresses[entry];
+      bitmap[word] = bits;
+      previousWord = word;
+    }
+    byte[] output = bytes;
+    int offset = firstOffset;
+    for (int word = 0; word < wordCount; word++) {
+      int markOffset = offset++;
+      int marks = 0;
+      for (int index = 0; index < Long.BYTES; index++) {
+        int octet = (int) (bitmap[word] >>> (Byte.SIZE * index)) & 0xFF;
+        int isStored = -octet >>> 31;
+        output[offset] = (byte) octet;
+        offset += isStored;
+        marks |= isStored << index;
+      }
+      output[markOffset] = (byte) marks;
+    }
+    return offset;
   }
 
   private static void writeNorm(byte[] section, long normBits) {
@@ -245,19 +297,22 @@ final class SectionCodec {
       System.arraycopy(positionMap, 0, positions, 0, count);
       return;
     }
-    if (encoding == DENSE) {
-      listDensePositions(count);
-    } else if (encoding == BITMAP) {
-      readBitmap(input, count);
-    } else {
-      input.readGaps(positions, count);
+    switch (encoding) {
+      case DENSE -> listDensePositions(count);
+      case BITMAP -> readBitmap(input, count);
+      case GAPS -> input.readGaps(positions, count, Integer.MAX_VALUE);
+      default -> {
+        for (int entry = 0; entry < count; entry++) {
+          positions[entry] = input.readVarint();
+        }
+      }
     }
     if (positionMap != null) {
       mapPositions(count, positionMap);
     }
   }
 
-  void mapPositions(int count, int[] positionMap) {
+  private void mapPositions(int count, int[] positionMap) {
     for (int entry = 0; entry < count; entry++) {
       positions[entry] = positionMap[positions[entry]];
     }
@@ -269,16 +324,20 @@ final class SectionCodec {
     }
   }
 
-  /** Writes a position for every bit, because a branch on each would be unpredictable. */
   private void readBitmap(ByteCursor input, int count) {
-    int entry = 0;
-    for (int base = 0; entry < count; base += Byte.SIZE) {
-      int bits = input.getBytes()[input.skipBytes(1)];
-      for (int bit = 0; bit < Byte.SIZE; bit++) {
-        positions[entry] = base + bit;
-        entry += bits >>> bit & 1;
+    byte[] encoded = input.getBytes();
+    int[] decoded = positions;
+    int offset = input.getOffset();
+    for (int base = 0, entry = 0; entry < count; base += Long.SIZE) {
+      long bits = 0;
+      for (int marks = encoded[offset++] & 0xFF; marks != 0; marks &= marks - 1) {
+        bits |= (encoded[offset++] & 0xFFL) << (Byte.SIZE * Integer.numberOfTrailingZeros(marks));
+      }
+      for (; bits != 0; bits &= bits - 1) {
+        decoded[entry++] = base + Long.numberOfTrailingZeros(bits);
       }
     }
+    input.skipBytes(offset - input.getOffset());
   }
 
   private void readChanges(byte[] input, int firstOffset, int count) {

@@ -1,9 +1,9 @@
 package io.stagger.worker.fixedpoint.unit;
 
 import io.stagger.worker.dataset.GraphBlock;
+import io.stagger.worker.dataset.StoredGraphMetadata;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 
 /**
  * The out-edges of a unit's slow vertices: the near ones among them, and all far ones. A target
@@ -23,7 +23,10 @@ record SlowEdges(
     int[] targets,
     double[] weights,
     float[] leakShares,
-    SourceIndex.Rows rows) {
+    FarRows rows) {
+  /** For each far row: its target's unit and local index, and its position in its stripe. */
+  record FarRows(int[] units, int[] vertices, int[] positions) {}
+
   static final SlowEdges EMPTY =
       new SlowEdges(
           VertexSet.EMPTY,
@@ -32,7 +35,7 @@ record SlowEdges(
           new int[0],
           new double[0],
           new float[0],
-          new SourceIndex.Rows(new int[0], new int[1]));
+          new FarRows(new int[0], new int[0], new int[0]));
 
   /**
    * A candidate with a lower share of its edges to candidates or far rows is dropped, unless only
@@ -105,7 +108,7 @@ record SlowEdges(
     }
 
     /** {@code unitRows} are all far rows of the unit. */
-    SlowEdges build(SourceIndex.Rows unitRows) {
+    SlowEdges build(SourceIndex.Rows unitRows, StoredGraphMetadata graph) {
       IntArrayList slowVertices = new IntArrayList();
       int[] slowIndexes = new int[candidates.getCount()];
       for (int candidate = 0; candidate < slowIndexes.length; candidate++) {
@@ -136,7 +139,7 @@ record SlowEdges(
           sortedTargets,
           sortedWeights,
           leakShares,
-          selectRows(unitRows, rows));
+          selectRows(unitRows, rows, graph));
     }
 
     /**
@@ -175,17 +178,20 @@ record SlowEdges(
       }
     }
 
-    private static SourceIndex.Rows selectRows(SourceIndex.Rows unitRows, int[] rows) {
-      int[] positions = new int[rows.length];
-      for (int index = 0; index < rows.length; index++) {
-        positions[index] = unitRows.positions()[rows[index]];
+    private FarRows selectRows(SourceIndex.Rows unitRows, int[] rows, StoredGraphMetadata graph) {
+      FarRows selected =
+          new FarRows(new int[rows.length], new int[rows.length], new int[rows.length]);
+      long[] farTargets = block.readFarTargets(rows);
+      long[] firstVertices = graph.firstVertices();
+      for (int index = 0, unit = 0; index < rows.length; index++) {
+        while (firstVertices[unit + 1] <= farTargets[index]) {
+          unit++;
+        }
+        selected.units[index] = unit;
+        selected.vertices[index] = (int) (farTargets[index] - firstVertices[unit]);
+        selected.positions[index] = unitRows.positions()[rows[index]];
       }
-      int[] stripeStarts = new int[unitRows.stripeStarts().length];
-      Arrays.setAll(
-          stripeStarts,
-          stripe ->
-              SourceIndex.findLowerBound(rows, 0, rows.length, unitRows.stripeStarts()[stripe]));
-      return new SourceIndex.Rows(positions, stripeStarts);
+      return selected;
     }
   }
 }

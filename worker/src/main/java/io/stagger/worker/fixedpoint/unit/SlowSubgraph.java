@@ -2,7 +2,6 @@ package io.stagger.worker.fixedpoint.unit;
 
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.fixedpoint.VertexProgram;
-import java.util.Arrays;
 
 /**
  * The residuals of a linear job's slow vertices between two dense tasks of their unit.
@@ -29,15 +28,36 @@ final class SlowSubgraph {
   /** The total change of each slow vertex. */
   private final double[] activities;
 
+  /**
+   * A ring of the slow vertices that wait for a push, and the far rows that have a change. {@link
+   * #isListed} has the indexes of {@link #changes}.
+   */
+  private final int[] queue;
+
+  private final int[] changedRows;
+  private final boolean[] isListed;
+  private int queueHead;
+  private int queueTail;
+  private int changedRowCount;
+
+  /** Every residual outside the queue was tested against a threshold of at most this. */
+  private double maxThreshold = Double.POSITIVE_INFINITY;
+
+  /** The L1 norm of the residuals. */
+  private double residualNorm;
+
   private double leakedChange;
-  private boolean hasUnpublishedRows;
 
   SlowSubgraph(FixedPointJob job, VertexProgram program, SlowEdges edges) {
     this.job = job;
     this.program = program;
     this.edges = edges;
-    activities = new double[edges.vertices().getCount()];
-    changes = new double[activities.length + edges.rows().positions().length];
+    int count = edges.vertices().getCount();
+    activities = new double[count];
+    queue = new int[Math.max(1, 2 * Integer.highestOneBit(count))];
+    changedRows = new int[edges.rows().positions().length];
+    changes = new double[count + changedRows.length];
+    isListed = new boolean[changes.length];
   }
 
   SlowEdges getEdges() {
@@ -54,26 +74,26 @@ final class SlowSubgraph {
 
   /** Returns the residuals, plus what has reached other vertices of the unit. */
   double sumChanges() {
-    double sum = leakedChange;
-    for (int index = 0; index < activities.length; index++) {
-      sum += Math.abs(changes[index]);
-    }
-    return sum;
+    return leakedChange + Math.abs(residualNorm);
   }
 
   /**
-   * Takes over two changes of a slow vertex's contribution. Its far rows lack the change of the
-   * whole dense task. The last sweep had already passed the slow vertices up to itself, so they
-   * lack that sweep's change. What they lack from other vertices is left to the next sweep.
+   * Takes over the changes of a slow vertex in a dense task. Its far rows lack {@code taskChange},
+   * that of its contribution. The last sweep had already passed the slow vertices up to itself, so
+   * they lack {@code sweepChange}, and all lack the {@code roundingChange} that has followed. What
+   * they lack from other vertices is left to the next sweep. All calls precede the first push.
    */
-  void addSweepChanges(int index, double lastSweepChange, double taskChange) {
+  void addSweepChanges(int index, double sweepChange, double roundingChange, double taskChange) {
+    int vertex = edges.vertices().getVertex(index);
+    double earlierChange = program.map(vertex, sweepChange + roundingChange);
+    double laterChange = program.map(vertex, roundingChange);
+    changes[index] -= roundingChange;
     for (int edge = edges.offsets()[index]; edge < edges.offsets()[index + 1]; edge++) {
       int target = edges.targets()[edge];
       if (target >= activities.length) {
-        changes[target] += applyWeight(taskChange, edge);
-        hasUnpublishedRows = true;
-      } else if (target <= index) {
-        changes[target] += applyWeight(lastSweepChange, edge);
+        addRowChange(target, applyWeight(taskChange, edge));
+      } else {
+        changes[target] += applyWeight(target <= index ? earlierChange : laterChange, edge);
       }
     }
   }
@@ -82,16 +102,38 @@ final class SlowSubgraph {
     return edges.weights().length == 0 ? change : job.applyWeight(change, edges.weights()[edge]);
   }
 
+  private void addRowChange(int target, double change) {
+    changes[target] += change;
+    if (!isListed[target]) {
+      isListed[target] = true;
+      changedRows[changedRowCount++] = target - activities.length;
+    }
+  }
+
   /** Adds the first {@code count} entries to {@code inbound} and to the residuals. */
   void addChanges(int[] vertices, double[] entries, int count, double[] inbound) {
     for (int entry = 0; entry < count; entry++) {
       inbound[vertices[entry]] += entries[entry];
       int index = edges.vertices().findIndex(vertices[entry]);
       if (index >= 0) {
-        changes[index] += entries[entry];
+        addResidual(index, entries[entry]);
+        enqueueVertex(index);
       } else {
         leakedChange += Math.abs(entries[entry]);
       }
+    }
+  }
+
+  private void addResidual(int index, double change) {
+    double previous = changes[index];
+    changes[index] = previous + change;
+    residualNorm += Math.abs(previous + change) - Math.abs(previous);
+  }
+
+  private void enqueueVertex(int index) {
+    if (!isListed[index]) {
+      isListed[index] = true;
+      queue[queueTail++ & (queue.length - 1)] = index;
     }
   }
 
@@ -100,45 +142,68 @@ final class SlowSubgraph {
     return Math.abs(changes[index]) > threshold * size;
   }
 
+  private void scanResiduals(double threshold) {
+    for (int index = 0; index < activities.length; index++) {
+      if (exceedsThreshold(index, threshold)) {
+        enqueueVertex(index);
+      }
+    }
+    residualNorm = SectionCodec.sumMagnitudes(changes, 0, activities.length);
+    maxThreshold = threshold;
+  }
+
   /**
-   * Pushes each residual that exceeds {@code threshold} times its vertex's size, until none does.
-   * Returns the work in edge equivalents.
+   * Pushes the residuals that exceed {@code threshold} times their vertex's size. It finds all that
+   * have changed, and the others once the threshold has halved. Returns the work in edge
+   * equivalents.
    */
   long pushResiduals(double threshold, double[] values, double[] contributions, Outbox outbox) {
     int count = activities.length;
-    int[] queue = new int[Math.max(1, 2 * Integer.highestOneBit(count))];
-    boolean[] isQueued = new boolean[count];
-    int mask = queue.length - 1;
-    long tail = 0;
-    for (int index = 0; index < count; index++) {
+    long work = 0;
+    if (2 * threshold <= maxThreshold) {
+      scanResiduals(threshold);
+      work += count / 2;
+    }
+    maxThreshold = Math.max(maxThreshold, threshold);
+    long maxPopCount = (long) MAX_PUSHES_PER_VERTEX * count;
+    for (long popCount = 0; queueHead != queueTail && popCount < maxPopCount; popCount++) {
+      int index = queue[queueHead++ & (queue.length - 1)];
+      isListed[index] = false;
       if (exceedsThreshold(index, threshold)) {
-        isQueued[index] = true;
-        queue[(int) tail++] = index;
+        work += pushVertex(index, threshold, values, contributions);
       }
     }
-    long work = count / 2;
+    return work + publishRows(outbox);
+  }
+
+  /** Returns the vertex's size. */
+  private int pushVertex(int index, double threshold, double[] values, double[] contributions) {
+    double change = updateVertex(index, values, contributions);
     int[] offsets = edges.offsets();
-    for (long head = 0; head < Math.min(tail, (long) MAX_PUSHES_PER_VERTEX * count); head++) {
-      int index = queue[(int) head & mask];
-      isQueued[index] = false;
-      double change = updateVertex(index, values, contributions);
-      for (int edge = offsets[index]; edge < offsets[index + 1]; edge++) {
-        int target = edges.targets()[edge];
-        changes[target] += applyWeight(change, edge);
-        if (target < count && !isQueued[target] && exceedsThreshold(target, threshold)) {
-          isQueued[target] = true;
-          queue[(int) tail++ & mask] = target;
+    for (int edge = offsets[index]; edge < offsets[index + 1]; edge++) {
+      int target = edges.targets()[edge];
+      if (target >= activities.length) {
+        addRowChange(target, applyWeight(change, edge));
+      } else {
+        addResidual(target, applyWeight(change, edge));
+        if (!isListed[target] && exceedsThreshold(target, threshold)) {
+          enqueueVertex(target);
         }
       }
-      work += VERTEX_SIZE + offsets[index + 1] - offsets[index];
     }
-    if (tail > 0 || hasUnpublishedRows) {
-      outbox.addRows(edges.rows(), 0, changes, count, changes.length - count, true);
-      Arrays.fill(changes, count, changes.length, 0);
-      hasUnpublishedRows = false;
-      work += changes.length - count;
+    return VERTEX_SIZE + offsets[index + 1] - offsets[index];
+  }
+
+  /** Returns the number of rows. */
+  private int publishRows(Outbox outbox) {
+    int count = changedRowCount;
+    outbox.getUrgentLog().addChanges(edges.rows(), changedRows, count, changes, activities.length);
+    for (int index = 0; index < count; index++) {
+      changes[activities.length + changedRows[index]] = 0;
+      isListed[activities.length + changedRows[index]] = false;
     }
-    return work;
+    changedRowCount = 0;
+    return count;
   }
 
   /** Returns the change of the vertex's contribution. It leaves an invalid update to a sweep. */
@@ -150,6 +215,7 @@ final class SlowSubgraph {
       return 0;
     }
     changes[index] = 0;
+    residualNorm -= Math.abs(residual);
     activities[index] += Math.abs(residual);
     leakedChange += Math.abs(residual) * edges.leakShares()[index];
     values[vertex] = next;

@@ -1,6 +1,7 @@
 package io.stagger.worker.fixedpoint.unit;
 
 import io.stagger.worker.dataset.StoredGraphMetadata;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -9,17 +10,24 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * The merged far targets of some units, and the position of each far row among them. It depends
- * only on the units' blocks. Immutable.
+ * The far targets of some units, and the position of each far row among them. It depends only on
+ * the job and the units' blocks. Immutable.
  *
  * <p>The destination units are divided into <em>stripes</em>, each of which is derived by one task
  * and has its own positions and lock. Nothing is stored for a pair of units.
+ *
+ * <p>Where many rows share a target, a stripe <em>merges</em> them into one position. Elsewhere, a
+ * list is the concatenation of the units' rows. A unit then adds to runs of positions, and not to a
+ * different cache line for each row.
  */
 public final class SourceIndex {
   private static final int MIN_STRIPE_COUNT = 64;
 
   /** The bitmap that merges a stripe of this many vertices fits in the L2 cache. */
   private static final int MAX_STRIPE_VERTICES = 1 << 23;
+
+  /** With fewer rows for each vertex of a stripe, merging costs more time than its bytes save. */
+  private static final double MIN_MERGED_DENSITY = 0.5;
 
   /**
    * The far rows of one unit.
@@ -173,19 +181,28 @@ public final class SourceIndex {
 
     /** Until its stripe is merged, a row's position is its target's offset in the stripe. */
     private Rows readRows(Unit unit) {
-      long[] targets = unit.getBlock().readFarTargets();
-      int[] offsets = new int[targets.length];
-      int[] stripeStarts = new int[stripes.length + 1];
-      int row = 0;
+      Rows unitRows =
+          new Rows(new int[unit.getBlock().getFarRowCount()], new int[stripes.length + 1]);
+      unit.getBlock()
+          .visitFarTargets(
+              (firstRow, targets, count) -> storeOffsets(unitRows, firstRow, targets, count));
       for (int stripe = 0; stripe < stripes.length; stripe++) {
+        unitRows.stripeStarts[stripe + 1] += unitRows.stripeStarts[stripe];
+      }
+      return unitRows;
+    }
+
+    /** Also counts the rows of each stripe, in the element of the stripe starts after its own. */
+    private void storeOffsets(Rows unitRows, int firstRow, long[] targets, int count) {
+      for (int stripe = 0, index = 0; index < count; stripe++) {
         long firstVertex = getFirstVertex(stripe);
         long endVertex = getFirstVertex(stripe + 1);
-        for (; row < targets.length && targets[row] < endVertex; row++) {
-          offsets[row] = (int) (targets[row] - firstVertex);
+        int firstIndex = index;
+        for (; index < count && targets[index] < endVertex; index++) {
+          unitRows.positions[firstRow + index] = (int) (targets[index] - firstVertex);
         }
-        stripeStarts[stripe + 1] = row;
+        unitRows.stripeStarts[stripe + 1] += index - firstIndex;
       }
-      return new Rows(offsets, stripeStarts);
     }
 
     private TargetLayout mergeStripe(int stripe) {
@@ -194,23 +211,74 @@ public final class SourceIndex {
         int[] starts = unitRows.stripeStarts;
         ranges.add(new ListMerger.Range(unitRows.positions, starts[stripe], starts[stripe + 1]));
       }
-      int[] targets =
-          ListMerger.mergeLists(
-              ranges, (int) (getFirstVertex(stripe + 1) - getFirstVertex(stripe)));
-      return divideTargets(stripe, targets);
+      int vertexCount = (int) (getFirstVertex(stripe + 1) - getFirstVertex(stripe));
+      int rowCount = ranges.stream().mapToInt(range -> range.to() - range.from()).sum();
+      boolean merges =
+          ranges.size() > 1
+              && (!job.allowsRepeatedTargets()
+                  || (rowCount > MIN_MERGED_DENSITY * vertexCount && !isLocal(stripe)));
+      return merges
+          ? divideTargets(stripe, ListMerger.mergeLists(ranges, vertexCount))
+          : concatenateTargets(stripe, ranges);
+    }
+
+    /** Returns whether no section for {@code stripe} is sent, unless a unit moves. */
+    private boolean isLocal(int stripe) {
+      long localCount =
+          units.stream()
+              .map(Unit::getIndex)
+              .filter(unit -> unit >= firstUnits[stripe] && unit < firstUnits[stripe + 1])
+              .count();
+      return localCount == firstUnits[stripe + 1] - firstUnits[stripe];
     }
 
     private TargetLayout divideTargets(int stripe, int[] targets) {
       TargetList[] lists = new TargetList[firstUnits[stripe + 1] - firstUnits[stripe]];
       for (int list = 0, from = 0, base = 0; list < lists.length; list++) {
         int unit = firstUnits[stripe] + list;
-        int limit = base + graph.getUnitVertexCount(unit);
-        int to = findLowerBound(targets, from, targets.length, limit);
-        lists[list] = TargetList.encodeTargets(unit, source, targets, from, to, base);
+        int vertexCount = graph.getUnitVertexCount(unit);
+        int to = findLowerBound(targets, from, targets.length, base + vertexCount);
+        lists[list] = TargetList.encodeTargets(unit, source, targets, from, to, base, vertexCount);
         from = to;
-        base = limit;
+        base += vertexCount;
       }
       return new TargetLayout(lists);
+    }
+
+    private TargetLayout concatenateTargets(int stripe, List<ListMerger.Range> ranges) {
+      TargetList[] lists = new TargetList[firstUnits[stripe + 1] - firstUnits[stripe]];
+      int[] cursors = ranges.stream().mapToInt(ListMerger.Range::from).toArray();
+      IntArrayList targets = new IntArrayList();
+      for (int list = 0, start = 0, base = 0; list < lists.length; list++) {
+        int unit = firstUnits[stripe] + list;
+        int vertexCount = graph.getUnitVertexCount(unit);
+        for (int index = 0; index < cursors.length; index++) {
+          cursors[index] =
+              appendRun(ranges.get(index), cursors[index], base + vertexCount, start, targets);
+        }
+        lists[list] =
+            TargetList.encodeTargets(
+                unit, source, targets.elements(), 0, targets.size(), base, vertexCount);
+        start += targets.size();
+        base += vertexCount;
+        targets.clear();
+      }
+      return new TargetLayout(lists);
+    }
+
+    /**
+     * Moves the offsets from {@code firstRow} that are below {@code limit} to the list that starts
+     * at position {@code start}, and replaces them by their positions. Returns the next row.
+     */
+    private static int appendRun(
+        ListMerger.Range range, int firstRow, int limit, int start, IntArrayList targets) {
+      int[] offsets = range.values();
+      int row = firstRow;
+      for (; row < range.to() && offsets[row] < limit; row++) {
+        targets.add(offsets[row]);
+        offsets[row] = start + targets.size() - 1;
+      }
+      return row;
     }
   }
 

@@ -32,18 +32,12 @@ final class TargetLayout {
     return starts[lists.length];
   }
 
-  /** Adds each of {@code count} terms to the sum of its position's list. The positions ascend. */
-  void sumByList(
-      double[] terms, int firstTerm, int[] positions, int firstPosition, int count, double[] sums) {
-    for (int index = 0, list = 0; index < count; ) {
-      while (starts[list + 1] <= positions[firstPosition + index]) {
-        list++;
-      }
-      double sum = 0;
-      for (int end = starts[list + 1]; index < count && positions[firstPosition + index] < end; ) {
-        sum += terms[firstTerm + index++];
-      }
-      sums[list] += sum;
+  /** Returns the list of {@code position}, which is {@code firstList} or a later one. */
+  int findList(int position, int firstList) {
+    int list = firstList;
+    while (starts[list + 1] <= position) {
+      list++;
     }
+    return list;
   }
 }

@@ -6,8 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ascending local indexes of the vertices of one unit to which one source has edges. Its bytes
- * are varints: the count, then the gaps.
+ * The local indexes of the vertices of one unit to which one source has edges: one or more
+ * ascending runs, which may repeat an index. Its bytes are varints: the count, the unit's vertex
+ * count, and then the gaps modulo that count.
  */
 public final class TargetList extends Payload {
   /** Null until it is used, so that a sender or a standby keeps only the encoding. */
@@ -18,10 +19,17 @@ public final class TargetList extends Payload {
   }
 
   /** Encodes a range of {@code targets}, which exceed their local indexes by {@code base}. */
-  static TargetList encodeTargets(int unit, int source, int[] targets, int from, int to, int base) {
-    ByteCursor output = new ByteCursor(new byte[ByteCursor.MAX_VARINT_BYTES * (to - from + 1)]);
+  static TargetList encodeTargets(
+      int unit, int source, int[] targets, int from, int to, int base, int vertexCount) {
+    ByteCursor output =
+        new ByteCursor(
+            new byte
+                [ByteCursor.countVarintBytes(vertexCount) * (to - from)
+                    + 2 * ByteCursor.MAX_VARINT_BYTES
+                    + 1]);
     output.writeVarint(to - from);
-    output.writeGaps(targets, from, to, base);
+    output.writeVarint(vertexCount);
+    output.writeGaps(targets, from, to, base, vertexCount);
     return new TargetList(unit, source, Arrays.copyOf(output.getBytes(), output.getOffset()));
   }
 
@@ -54,7 +62,7 @@ public final class TargetList extends Payload {
   int[] decodeTargets() {
     ByteCursor input = new ByteCursor(getBytes());
     int[] targets = new int[input.readVarint()];
-    input.readGaps(targets, targets.length);
+    input.readGaps(targets, targets.length, input.readVarint());
     return targets;
   }
 }

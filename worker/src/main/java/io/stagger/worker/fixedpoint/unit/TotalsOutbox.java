@@ -34,31 +34,43 @@ public final class TotalsOutbox {
     List<Section> sections = new ArrayList<>();
     Rounding rounding = Rounding.combineInputs(published.stream().map(UnitRows::rounding).toList());
     double[] totals = new double[0];
+    int[] cursors = new int[published.size()];
+    int previousUnit = -1;
     for (int unit : destinationUnits) {
       int stripe = index.findStripe(unit);
-      int start = index.getLayout(stripe).getStart(index.findList(unit));
-      int length = index.listTargets(unit).getTargetCount();
-      if (length == 0) {
-        continue;
-      }
+      int list = index.findList(unit);
+      int start = index.getLayout(stripe).getStart(list);
+      int length = index.getLayout(stripe).getStart(list + 1) - start;
       totals = totals.length < length ? new double[length] : totals;
       Arrays.fill(totals, 0, length, job.getIdentity());
-      for (UnitRows rows : published) {
-        combineRows(rows, stripe, start, length, totals);
+      for (int member = 0; member < cursors.length; member++) {
+        UnitRows rows = published.get(member);
+        int[] positions = rows.layout.positions();
+        int[] stripeStarts = rows.layout.stripeStarts();
+        int end = stripeStarts[stripe + 1];
+        int from =
+            unit == previousUnit + 1
+                ? cursors[member]
+                : SourceIndex.findLowerBound(positions, stripeStarts[stripe], end, start);
+        int to = findRunEnd(positions, from, end, start + length);
+        job.getKernel().scatterValues(rows.values, from, positions, from, to - from, totals, start);
+        cursors[member] = to;
       }
-      encodeTotals(job, totals, index.listTargets(unit), rounding, sections);
+      previousUnit = unit;
+      if (length > 0) {
+        encodeTotals(job, totals, index.listTargets(unit), rounding, sections);
+      }
     }
     return sections;
   }
 
-  private void combineRows(UnitRows rows, int stripe, int start, int length, double[] totals) {
-    int[] positions = rows.layout.positions();
-    int end = rows.layout.stripeStarts()[stripe + 1];
-    int from =
-        SourceIndex.findLowerBound(positions, rows.layout.stripeStarts()[stripe], end, start);
-    int to =
-        SourceIndex.findLowerBound(positions, from, Math.min(end, from + length), start + length);
-    job.getKernel().scatterValues(rows.values, from, positions, from, to - from, totals, start);
+  /** A linear search, because the rows are few and are read next. */
+  private static int findRunEnd(int[] positions, int from, int to, int limit) {
+    int row = from;
+    while (row < to && positions[row] < limit) {
+      row++;
+    }
+    return row;
   }
 
   /** Adds a section of those {@code totals} of a list that are not the identity, if any. */

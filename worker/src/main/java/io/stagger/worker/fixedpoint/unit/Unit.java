@@ -172,9 +172,13 @@ public final class Unit {
     return new UnitTotals(residual, lastAggregates, 0);
   }
 
-  /** Forgets the slow vertices, whose residuals hold only since the last dense task. */
+  /** Forgets the residuals of the slow vertices, which hold only since the last dense task. */
   private void resetChange(double change) {
-    slowSubgraph = new SlowSubgraph(job.getJob(), program, SlowEdges.EMPTY);
+    resetChange(change, slowSubgraph.getEdges());
+  }
+
+  private void resetChange(double change, SlowEdges edges) {
+    slowSubgraph = new SlowSubgraph(job.getJob(), program, edges);
     sweepChange = change;
     remainingChange = change;
   }
@@ -258,18 +262,14 @@ public final class Unit {
     if (!outbox.getIndex().equals(lastIndex)) {
       // The far rows of the slow vertices are positions in one index.
       lastIndex = outbox.getIndex();
-      resetChange(remainingChange);
+      resetChange(remainingChange, SlowEdges.EMPTY);
     }
     SectionCodec codec = SectionCodec.getThreadInstance();
     for (Section section : inbox.takeUrgentSections()) {
       addUrgentChanges(codec, codec.decodeEntries(section, lists.findTargets(section)));
     }
     for (Outbox local : localOutboxes) {
-      int count = local.takeUrgentChanges(getIndex(), codec);
-      if (count > 0) {
-        codec.mapPositions(count, getLocalTargets(local));
-        addUrgentChanges(codec, count);
-      }
+      addUrgentChanges(codec, local.takeUrgentChanges(getIndex(), codec));
     }
     pushResiduals(residual, outbox);
   }
@@ -331,13 +331,11 @@ public final class Unit {
     VertexState vertices = getState();
     vertices.clearInbound();
     lastWork = getDenseWork() / PASSES_PER_TASK;
-    if (job.getMode() == ExchangeMode.CHANGES) {
-      vertices.sumFarRows(vertices.getContributions(), outbox.createPublisher(getIndex()));
-      resetChange(Arrays.stream(getValues()).map(Math::abs).sum() + Double.MIN_NORMAL);
-    } else {
-      int _ = vertices.combineFarRows(outbox.createPublisher(getIndex()));
-      resetChange(getVertexCount());
-    }
+    int _ = vertices.combineFarRows(outbox.createPublisher(getIndex()));
+    resetChange(
+        job.getMode() == ExchangeMode.CHANGES
+            ? SectionCodec.sumMagnitudes(getValues(), 0, getVertexCount()) + Double.MIN_NORMAL
+            : getVertexCount());
     return createTotals(0);
   }
 
@@ -377,7 +375,8 @@ public final class Unit {
     resetChange(residual);
     lastWork = getDenseWork() / PASSES_PER_TASK;
     Rounding far = Rounding.combineInputs(totals.stream().map(Section::getRounding).toList());
-    int depth = Math.max(Math.max(far.depth(), vertices.computeNearDepth()) + 1, published.depth());
+    int farDepth = far.depth() + (job.allowsRepeatedTargets() ? job.getGraph().getUnitCount() : 0);
+    int depth = Math.max(Math.max(farDepth, vertices.computeNearDepth()) + 1, published.depth());
     // Only a linear job has compact totals, and its update passes their error on unchanged.
     return new UnitTotals(residual + far.error(), program.aggregate(getValues()), depth);
   }
@@ -428,7 +427,7 @@ public final class Unit {
   public void releaseState() {
     state = null;
     nextValues = null;
-    resetChange(remainingChange);
+    resetChange(remainingChange, SlowEdges.EMPTY);
   }
 
   /** Applies the queued sections, and encodes all that a move sends. */

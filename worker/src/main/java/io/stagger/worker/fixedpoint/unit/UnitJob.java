@@ -109,6 +109,14 @@ public final class UnitJob {
     return mode == ExchangeMode.CHANGES && job.getTolerance() >= MIN_COMPACT_TOLERANCE;
   }
 
+  /**
+   * Returns whether a target list may repeat a target. A receiver then combines up to one term for
+   * each unit in sequence, which would raise the least tolerance that a certificate can have.
+   */
+  boolean allowsRepeatedTargets() {
+    return allowsCompactValues() || mode == ExchangeMode.MINIMA || job.getFixedRoundCount() > 0;
+  }
+
   /** Returns the magnitude up to which a change is withheld at the global {@code residual}. */
   double computeSendThreshold(double residual) {
     return WITHHELD_SHARE * computeResidualDensity(residual);

@@ -3,6 +3,7 @@ package io.stagger.worker.fixedpoint.unit;
 import io.stagger.api.fixedpoint.VertexProgram;
 import io.stagger.worker.dataset.GraphBlock;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The arrays of a unit that runs, and the passes over its edges. Not thread-safe. */
 final class VertexState {
@@ -73,7 +74,7 @@ final class VertexState {
 
   /** Stores one synchronous update of the values in {@code nextValues}. Returns the residual. */
   double computeNextValues(double[] nextValues) {
-    return sweepTiles(nextValues, Scratch.getDoubles(0, values.length));
+    return sweepTiles(nextValues, new double[values.length]);
   }
 
   private double sweepTiles(double[] nextValues, double[] nextContributions) {
@@ -108,18 +109,21 @@ final class VertexState {
    * them passes through: those in its chunk, and one for each chunk of its row.
    */
   int combineFarRows(RowConsumer consumer) {
-    int maxChunkCount = scanFarRows(contributions, false, Kernel.CHUNK_EDGES, consumer);
+    int maxChunkCount = scanFarRows(null, Kernel.CHUNK_EDGES, consumer);
     return Math.min(block.getFarEdgeCount(), Kernel.CHUNK_EDGES) + maxChunkCount;
   }
 
-  /** Sums {@code terms} of a linear job by far row, without a bound on the rounding error. */
-  void sumFarRows(double[] terms, RowConsumer consumer) {
-    int _ = scanFarRows(terms, true, EdgeBuffer.MAX_FAR_EDGES, consumer);
+  /** Sums {@link ShortFloats} {@code changes} by far row, without a bound on the rounding error. */
+  void sumFarRows(short[] changes, RowConsumer consumer) {
+    int _ = scanFarRows(changes, EdgeBuffer.MAX_FAR_EDGES, consumer);
   }
 
-  /** Returns a bound on the number of chunks that one row has edges in. */
-  private int scanFarRows(
-      double[] terms, boolean usesPrefixSums, int chunkEdges, RowConsumer consumer) {
+  /**
+   * Returns a bound on the number of chunks that one row has edges in.
+   *
+   * @param changes the terms, or null for the contributions
+   */
+  private int scanFarRows(short @Nullable [] changes, int chunkEdges, RowConsumer consumer) {
     EdgeBuffer edges = createBuffer();
     double[] rows = new double[chunkEdges + 1];
     double openRow = job.getIdentity();
@@ -130,9 +134,9 @@ final class VertexState {
       count = Math.min(chunkEdges, block.getFarEdgeCount() - edge);
       edges.loadFarEdges(edge, count);
       int rowCount =
-          usesPrefixSums
-              ? kernel.sumFarEdges(edges, count, terms, rows)
-              : kernel.combineFarEdges(edges, count, terms, rows);
+          changes != null
+              ? kernel.sumFarEdges(edges, count, changes, rows)
+              : kernel.combineFarEdges(edges, count, contributions, rows);
       rows[0] = job.getJob().combine(openRow, rows[0]);
       openRow = rows[rowCount];
       openChunkCount = rowCount == 0 ? openChunkCount + 1 : 1;

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two small units of a graph with 5 billion vertices, which are 2^32 indexes apart. */
 class LargeIndexTest {
@@ -73,9 +75,11 @@ class LargeIndexTest {
         .containsExactly((int) (4_999_999_999L - MIDDLE_VERTEX - 3));
   }
 
-  @Test
-  void depthCoversEveryCombinationOnTheRouteOfAHub() {
-    UnitJob job = createJob(new PageRank(), Map.of());
+  /** At the higher tolerance, a target list may have a term of each unit for one target. */
+  @ParameterizedTest
+  @CsvSource({"1e-10, 0", "1e-6, " + UNIT_COUNT})
+  void depthCoversEveryCombinationOnTheRouteOfAHub(String tolerance, int repeatCount) {
+    UnitJob job = createJob(new PageRank(), Map.of("tolerance", tolerance));
     long[] hubEdges = LongStream.generate(() -> MIDDLE_VERTEX).limit(100_000).toArray();
     Unit first = openUnit(job, 0, hubEdges);
     Unit middle = openUnit(job, MIDDLE_UNIT);
@@ -91,9 +95,10 @@ class LargeIndexTest {
 
     // The first edge passes through its chunk, all chunks, the outbox, the relay and the unit.
     int routeLength = Kernel.CHUNK_EDGES + hubEdges.length / Kernel.CHUNK_EDGES + 1 + 2 + 1 + 2;
-    assertThat(depth).isBetween(routeLength, routeLength + 2);
-    assertThat(middle.applyTotals(totals, new UnitTotals(0, published.aggregates(), 5000)).depth())
-        .isEqualTo(5000);
+    assertThat(depth).isBetween(routeLength + repeatCount, routeLength + repeatCount + 2);
+    assertThat(
+            middle.applyTotals(totals, new UnitTotals(0, published.aggregates(), 50_000)).depth())
+        .isEqualTo(50_000);
   }
 
   @Test

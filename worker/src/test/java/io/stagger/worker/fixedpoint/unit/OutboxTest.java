@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutboxTest {
   private static final int[] ALL_UNITS = IntStream.range(0, 8).toArray();
@@ -33,9 +35,11 @@ class OutboxTest {
         .toList();
   }
 
-  @Test
-  void concurrentAddsAndDrainsLoseNoChange() {
-    UnitJob job = createJob(new PageRank(), Map.of());
+  /** The lower tolerance makes the index merge the rows of each target. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1e-6", "1e-10"})
+  void concurrentAddsAndDrainsLoseNoChange(String tolerance) {
+    UnitJob job = createJob(new PageRank(), Map.of("tolerance", tolerance));
     List<Unit> units = openUnits(job);
     SourceIndex index = SourceIndex.derive(job, 0, units);
     Outbox outbox = index.createOutbox();
@@ -45,10 +49,20 @@ class OutboxTest {
     IntStream.range(0, repetitionCount * units.size())
         .parallel()
         .forEach(task -> {
-          SourceIndex.Rows rows = index.getRows(task % units.size());
-          double[] changes = new double[rows.positions().length];
+          int unit = task % units.size();
+          int[] positions = index.getRows(unit).positions();
+          double[] changes = new double[positions.length];
           Arrays.fill(changes, 1);
-          outbox.addRows(rows, 0, changes, 0, changes.length, task % 3 == 0);
+          if (task % 3 == 0) {
+            int[] rows = IntStream.range(0, positions.length).toArray();
+            long[] targets = units.get(unit).getBlock().readFarTargets();
+            int[] targetUnits = Arrays.stream(targets).mapToInt(graph::findUnit).toArray();
+            SlowEdges.FarRows farRows =
+                new SlowEdges.FarRows(targetUnits, new int[rows.length], positions);
+            outbox.getUrgentLog().addChanges(farRows, rows, rows.length, changes, 0);
+          } else {
+            outbox.createPublisher(unit).acceptRows(0, changes, changes.length);
+          }
           sections.addAll(
               task % 2 == 0
                   ? outbox.drainSections(ALL_UNITS, 0)

@@ -23,7 +23,8 @@ class SectionCodecTest {
     codec.reserveEntries(positions.length);
     System.arraycopy(positions, 0, codec.getPositions(), 0, positions.length);
     System.arraycopy(values, 0, codec.getValues(), 0, values.length);
-    TargetList list = TargetList.encodeTargets(70_000, source, TARGETS, 0, LIST_LENGTH, 0);
+    TargetList list =
+        TargetList.encodeTargets(70_000, source, TARGETS, 0, LIST_LENGTH, 0, 300 * LIST_LENGTH);
     Section section =
         SectionCodec.isTotals(kind)
             ? codec.encodeTotals(
@@ -80,6 +81,33 @@ class SectionCodecTest {
     assertThat((double) section.getByteCount()).isLessThan(maxBytesPerValue * positions.length);
     double norm = Arrays.stream(changes).sum();
     assertThat(section.getChange()).isBetween(norm * 15 / 16, norm);
+  }
+
+  @Test
+  void urgentChangesKeepTheirOrderAndRepeatedIndexes() {
+    int[] vertices = {300_000, 5, 5, 0};
+    double[] changes = {1, -2, 0.5, 3};
+    codec.reserveEntries(vertices.length);
+    System.arraycopy(vertices, 0, codec.getPositions(), 0, vertices.length);
+    System.arraycopy(changes, 0, codec.getValues(), 0, changes.length);
+
+    Section section = codec.encodeUrgentChanges(7, vertices.length);
+    Arrays.fill(codec.getPositions(), -1);
+    int count = codec.decodeEntries(section, null);
+
+    assertThat(section.getSource()).isEqualTo(Section.EXPLICIT);
+    assertThat(Arrays.copyOf(codec.getPositions(), count)).isEqualTo(vertices);
+    assertThat(Arrays.copyOf(codec.getValues(), count)).isEqualTo(changes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 128, 20_000, Integer.MAX_VALUE - 8})
+  void aTargetListKeepsAnyOrder(int vertexCount) {
+    int[] targets = new SplittableRandom(vertexCount).ints(500, 0, vertexCount).toArray();
+
+    TargetList list = TargetList.encodeTargets(0, 0, targets, 0, targets.length, 0, vertexCount);
+
+    assertThat(list.decodeTargets()).isEqualTo(targets);
   }
 
   @Test
