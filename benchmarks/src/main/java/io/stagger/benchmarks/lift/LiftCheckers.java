@@ -5,16 +5,25 @@ import io.stagger.generator.graph.LiftedGraph;
 import io.stagger.reference.pagerank.QuotientGraph;
 import io.stagger.reference.pagerank.RankPartChecker;
 import java.nio.IntBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Gives the reference the base graph and the cells of a {@link LiftedGraph}. */
 public final class LiftCheckers {
   private static final double DAMPING = 0.85;
 
+  /** By the options of the graph. A solution takes 10 MB, and up to a minute of CPU time. */
+  private static final Map<String, RankPartChecker.Solution> SOLUTIONS = new ConcurrentHashMap<>();
+
   private LiftCheckers() {}
 
-  /** Solves the base graph, and returns the checker of jobs with default parameters. */
+  /** Solves the base graph once, and returns the checker of jobs with default parameters. */
   public static RankPartChecker createChecker(LiftedGraph graph) {
-    return new RankPartChecker(new LiftQuotient(graph), DAMPING);
+    var quotient = new LiftQuotient(graph);
+    return new RankPartChecker(
+        quotient,
+        SOLUTIONS.computeIfAbsent(
+            quotient.getName(), _ -> RankPartChecker.solveGraph(quotient, DAMPING)));
   }
 
   private record LiftQuotient(LiftedGraph graph) implements QuotientGraph {

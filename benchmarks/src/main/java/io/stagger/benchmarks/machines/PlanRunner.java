@@ -103,21 +103,25 @@ record PlanRunner(
     do {
       changeCount = barrier.getChangeCount();
       updateInputs(barrier.getLiveHosts());
-      String restartedHost = "";
-      if (machine.getWorkerIndex() >= 0
-          && machine.findWorker().flatMap(Node::findProcess).isEmpty()) {
-        machine.startNodes(build);
-        restartedHost = machine.getHost();
-      }
-      List<String> restarted =
-          barrier.gatherValues(restartedHost, String.class).stream()
-              .filter(host -> !host.isEmpty())
-              .toList();
-      if (!restarted.isEmpty() && machine.runsClient()) {
-        clock.logEvent("Restarted the exited workers of " + restarted);
-      }
-      client.waitForWorkers(getLiveWorkers().cardinality(), RESTART_TIMEOUT);
+      restartWorkers(build);
     } while (changeCount != barrier.getChangeCount());
+  }
+
+  private void restartWorkers(Build build) throws IOException, InterruptedException {
+    String restartedHost = "";
+    if (machine.getWorkerIndex() >= 0
+        && machine.findWorker().flatMap(Node::findProcess).isEmpty()) {
+      machine.startNodes(build);
+      restartedHost = machine.getHost();
+    }
+    List<String> restarted =
+        barrier.gatherValues(restartedHost, String.class).stream()
+            .filter(host -> !host.isEmpty())
+            .toList();
+    if (!restarted.isEmpty() && machine.runsClient()) {
+      clock.logEvent("Restarted the exited workers of " + restarted);
+    }
+    client.waitForWorkers(getLiveWorkers().cardinality(), RESTART_TIMEOUT);
   }
 
   /** Returns, on the first machine, whether all jobs have completed. */
@@ -138,7 +142,8 @@ record PlanRunner(
     client.saveTraces();
     recordings.flushLines();
     if (night.preemptsMachines()) {
-      repairCluster(build);
+      // The checks need no input, and regenerating it would idle all other machines.
+      restartWorkers(build);
     }
     for (int index = 0; index < jobs.size(); index++) {
       PlannedJob job = jobs.get(index);

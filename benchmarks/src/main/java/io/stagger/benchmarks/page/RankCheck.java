@@ -14,7 +14,7 @@ import java.util.Optional;
 public record RankCheck(GraphShape shape, long edgeCount, long seed) {
   private static final double TOLERANCE = 1e-6;
 
-  /** Solves the base graph anew, so that it takes no memory during the timed jobs. */
+  /** Draws the base graph anew, so that it takes no memory during the timed jobs. */
   public Optional<RankReport> checkParts(Path output) {
     Path table = output.resolve("ranks");
     return Files.exists(table)

@@ -73,7 +73,7 @@ final class JobProfile {
   private String formatHeading() {
     double computeShare =
         usage.computeShares(usage.listSamples(), job, Map.of()).getOrDefault(CoreUse.COMPUTE, 0.0);
-    return "%s in %.1f s, %d workers, %d rounds. Stages: %s.%nIts compute threads' CPU time would fill all cores for %.1f s. Spans were merged within %.2f s."
+    return "%s in %.1f s, %d workers, %d rounds. Stages: %s.%nIts compute threads' CPU time would fill all cores for %.1f s. The trace has %.0f%% of the iteration's task time, merged within %.2f s."
         .formatted(
             status.state(),
             job.getSeconds(),
@@ -85,6 +85,7 @@ final class JobProfile {
                         .formatted(stage.name(), stage.seconds(), stage.attemptCount()))
                 .collect(Collectors.joining(", ")),
             computeShare * job.getSeconds(),
+            100 * trace.computeCoverage(),
             trace.mergeSeconds());
   }
 

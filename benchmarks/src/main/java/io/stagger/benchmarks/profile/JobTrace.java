@@ -21,10 +21,14 @@ import java.util.zip.GZIPInputStream;
  * The output of {@code stagger job trace}, in epoch seconds.
  *
  * @param roundEnds when the leader first heard of each round count
+ * @param iterationTaskSeconds the workers' own count of their task time while iterating
  * @param mergeSeconds the longest interval within which a thread's spans were merged
  */
 record JobTrace(
-    Map<String, Worker> workers, NavigableMap<Long, Double> roundEnds, double mergeSeconds) {
+    Map<String, Worker> workers,
+    NavigableMap<Long, Double> roundEnds,
+    double iterationTaskSeconds,
+    double mergeSeconds) {
   private static final Set<String> FAULT_NAMES = Set.of("lost", "paused");
 
   record Span(String name, Window window) {}
@@ -61,7 +65,23 @@ record JobTrace(
     if (!metadata.isMissingNode()) {
       addEvents(root.path("traceEvents"), origin, workers);
     }
-    return new JobTrace(workers, roundEnds, mergeSeconds);
+    double iterationTaskSeconds =
+        root.path("traceEvents")
+            .valueStream()
+            .mapToDouble(event -> event.at("/args/computeSeconds").asDouble())
+            .sum();
+    return new JobTrace(workers, roundEnds, iterationTaskSeconds, mergeSeconds);
+  }
+
+  /** Returns the share of the iteration's task time whose spans have reached the leader. */
+  double computeCoverage() {
+    double seconds =
+        workers.values().stream()
+            .flatMap(worker -> worker.totals().entrySet().stream())
+            .filter(total -> total.getKey().stage().equals("iterate"))
+            .mapToDouble(total -> total.getValue().busySeconds())
+            .sum();
+    return iterationTaskSeconds == 0 ? 1 : seconds / iterationTaskSeconds;
   }
 
   private static Worker parseWorker(JsonNode node, double origin) {

@@ -20,14 +20,21 @@ import java.util.List;
  * depends only on the size of the quotient.
  */
 public final class RankPartChecker {
+  /** The rank of one vertex of each cell. It is far smaller than its graph. */
+  public record Solution(
+      RankReport.Expectation expectation, double errorBound, double[] vertexRanks) {}
+
   private final QuotientGraph graph;
-  private final RankReport.Expectation expectation;
-  private final double errorBound;
-  // The rank of one vertex of each cell.
-  private final double[] vertexRanks;
+  private final Solution solution;
+
+  /** {@code solution} must be that of an equal graph. */
+  public RankPartChecker(QuotientGraph graph, Solution solution) {
+    this.graph = graph;
+    this.solution = solution;
+  }
 
   /** Solves the quotient, in which a cell's teleport weight is proportional to its size. */
-  public RankPartChecker(QuotientGraph graph, double damping) {
+  public static Solution solveGraph(QuotientGraph graph, double damping) {
     int[] cellSizes = graph.listCellSizes();
     long vertexCount = Arrays.stream(cellSizes).asLongStream().sum();
     var matrix =
@@ -39,18 +46,20 @@ public final class RankPartChecker {
     double[] teleport =
         Arrays.stream(cellSizes).mapToDouble(size -> (double) size / vertexCount).toArray();
     PowerIteration solution = PowerIteration.solve(matrix, teleport, damping);
-    this.graph = graph;
-    this.expectation =
-        new RankReport.Expectation(graph.getName(), damping, vertexCount, graph.getEdgeCount());
-    this.errorBound = solution.errorBound();
-    this.vertexRanks = new double[cellSizes.length];
+    double[] vertexRanks = new double[cellSizes.length];
     Arrays.setAll(vertexRanks, cell -> solution.ranks()[cell] / cellSizes[cell]);
+    return new Solution(
+        new RankReport.Expectation(graph.getName(), damping, vertexCount, graph.getEdgeCount()),
+        solution.errorBound(),
+        vertexRanks);
   }
 
   /** Reads TSV or Parquet parts of the table {@code ranks}, in parallel. */
   public RankReport checkParts(List<InputFile> rankFiles) {
     return new RankReport(
-        expectation, errorBound, rankFiles.parallelStream().map(this::checkPart).toList());
+        solution.expectation(),
+        solution.errorBound(),
+        rankFiles.parallelStream().map(this::checkPart).toList());
   }
 
   private RankReport.Part checkPart(InputFile file) {
@@ -90,7 +99,7 @@ public final class RankPartChecker {
         return;
       }
       checksum = VertexChecksum.addResidues(checksum, VertexChecksum.computeTerm(vertex));
-      differences.accept(Math.abs(rank - vertexRanks[graph.findCell(vertex)]));
+      differences.accept(Math.abs(rank - solution.vertexRanks()[graph.findCell(vertex)]));
     }
   }
 
