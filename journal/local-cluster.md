@@ -86,3 +86,12 @@ k-means keeps both compilers, since only C2 compiles vector code. Without the re
 
 **What remains** is flat. By class initialization times of one run of 1.9 s: 0.4 s until `main` (the script, and loading the cache), 0.6 s until the job starts (credentials, TLS, Netty), 0.5 s of import and 0.4 s of iteration.
 Reaching 1 s on such cores needs a path without a cluster, or a resident process.
+
+Another graph at 65e57d17, at a load average of 30 on 32 cores, three alternating runs. The last cached run's ranks were verified.
+
+| | Both compilers, s | Now, s |
+|---|---|---|
+| Without the cache, as the first command runs | 4.75 (4.61-5.45) | 3.84 (3.65-4.06) |
+| With the cache | 4.76 (4.29-5.78) | 2.68 (2.45-2.78) |
+
+The cache now also has the Parquet classes, which every Python call loads. Parquet took 0.5 s longer than text before, and no longer than text afterwards, in separate series.
