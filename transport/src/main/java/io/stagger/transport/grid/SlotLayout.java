@@ -4,8 +4,11 @@ import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -70,6 +73,21 @@ public record SlotLayout(List<WorkerInfo> workers, List<Integer> groupSizes) {
             .map(sorted::get)
             .toList(),
         groupSizes);
+  }
+
+  /** Returns the number of units that have at least two of their {@code holders} in one group. */
+  public long countUnitsInOneGroup(List<List<WorkerInfo>> holders) {
+    int[] slotGroups = listSlotGroups();
+    Map<Long, Integer> groups = new HashMap<>();
+    workers.forEach(worker -> groups.put(worker.getIncarnation(), slotGroups[groups.size()]));
+    return holders.stream()
+        .map(unit ->
+            unit.stream()
+                .map(holder -> groups.get(holder.getIncarnation()))
+                .filter(Objects::nonNull)
+                .toList())
+        .filter(unitGroups -> Set.copyOf(unitGroups).size() < unitGroups.size())
+        .count();
   }
 
   /** Returns the group of each slot. */

@@ -114,6 +114,33 @@ public final class UnitPlanner {
     return new UnitSlots(homes.slots, standbys.slots);
   }
 
+  /**
+   * Returns the plan of units that are not stored yet. Each slot is the home of a contiguous range,
+   * unless most units would then be sent to both of their slots, as from shards on local disks.
+   *
+   * @param builders for each unit, the slot that will probably build it, or -1
+   */
+  public UnitSlots planNewUnits(int[] builders, boolean keepsGroups) {
+    assignRanges();
+    int[][] holders = new int[weights.length][0];
+    double remoteWeight = 0;
+    for (int unit = 0; unit < weights.length; unit++) {
+      if (Arrays.binarySearch(usableSlots, builders[unit]) >= 0) {
+        holders[unit] = new int[] {builders[unit]};
+        remoteWeight += builders[unit] == homes.slots[unit] ? 0 : weights[unit];
+      }
+    }
+    if (remoteWeight > Arrays.stream(weights).sum() / 2) {
+      assignFirstHolders(holders);
+      removeSurplus();
+      assignMissingHomes(holders);
+    } else {
+      Arrays.fill(holders, new int[0]);
+    }
+    assignStandbys(holders, keepsGroups);
+    return new UnitSlots(homes.slots, standbys.slots);
+  }
+
   private void assignRanges() {
     int index = 0;
     double end = targets[usableSlots[0]];
@@ -128,20 +155,32 @@ public final class UnitPlanner {
   }
 
   private void assignHomes(int[][] holders) {
-    for (int unit = 0; unit < weights.length; unit++) {
-      homes.assignUnit(unit, holders[unit].length == 0 ? NO_SLOT : holders[unit][0]);
-    }
+    assignFirstHolders(holders);
     if (!areHomesBalanced()) {
       moveSurplusToHolders(holders);
     }
     if (!areHomesBalanced()) {
-      // A slot gives up its last units, so that it keeps a contiguous range.
-      for (int unit = weights.length - 1; unit >= 0; unit--) {
-        if (homes.isSurplus(unit, 0)) {
-          homes.assignUnit(unit, NO_SLOT);
-        }
+      removeSurplus();
+    }
+    assignMissingHomes(holders);
+  }
+
+  private void assignFirstHolders(int[][] holders) {
+    for (int unit = 0; unit < weights.length; unit++) {
+      homes.assignUnit(unit, holders[unit].length == 0 ? NO_SLOT : holders[unit][0]);
+    }
+  }
+
+  /** A slot gives up its last units, so that it keeps a contiguous range. */
+  private void removeSurplus() {
+    for (int unit = weights.length - 1; unit >= 0; unit--) {
+      if (homes.isSurplus(unit, 0)) {
+        homes.assignUnit(unit, NO_SLOT);
       }
     }
+  }
+
+  private void assignMissingHomes(int[][] holders) {
     int previousSlot = NO_SLOT;
     for (int unit = 0; unit < weights.length; unit++) {
       if (homes.slots[unit] == NO_SLOT) {

@@ -37,6 +37,41 @@ class UnitPlannerTest {
   }
 
   @Test
+  void newUnitsStayOnTheSlotsThatBuildThemWithinEqualShares() {
+    SlotLayout layout = arrangeWorkers(createWorkers(250, 5));
+    // Every tenth builder is slow, and its neighbor has read half of its input.
+    int[] builders =
+        IntStream.range(0, 16_000)
+            .map(unit -> (unit + (unit % 640 < 32 ? 15_936 : 0)) / 64 * 7 % 250)
+            .toArray();
+
+    UnitSlots units =
+        new UnitPlanner(layout, _ -> true, new long[16_000], 0).planNewUnits(builders, true);
+
+    assertValid(layout, units);
+    IntStream.range(0, 250)
+        .forEach(slot -> assertThat(countUnits(units.homes(), slot)).isEqualTo(64));
+    assertThat(IntStream.range(0, 16_000).filter(unit -> units.homes()[unit] != builders[unit]))
+        .hasSize(25 * 32);
+    List<List<WorkerInfo>> holders =
+        Arrays.stream(listHolders(units))
+            .map(slots -> IntStream.of(slots).mapToObj(layout.workers()::get).toList())
+            .toList();
+    assertThat(layout.countUnitsInOneGroup(holders)).isEqualTo(16_000);
+  }
+
+  @Test
+  void newUnitsFormRangesIfMostAreBuiltThere() {
+    SlotLayout layout = arrangeWorkers(createWorkers(10, 5));
+    int[] builders = IntStream.range(0, 160).map(unit -> unit % 4 == 0 ? 3 : unit / 16).toArray();
+
+    UnitSlots units =
+        new UnitPlanner(layout, _ -> true, new long[160], 0).planNewUnits(builders, true);
+
+    assertThat(units.homes()).isSorted();
+  }
+
+  @Test
   void aPlanOnItsOwnHoldersMovesNothing() {
     SlotLayout layout = arrangeWorkers(createWorkers(40, 4));
     UnitSlots first = planUnits(layout, new int[640][0]);

@@ -122,9 +122,9 @@ public final class GraphImportStage extends PipelineStage {
   }
 
   @Override
-  public PartitionSlots planPartitions(Phase phase, long[] weights) {
+  public PartitionSlots planPartitions(Phase phase, long[] weights, int[] inputSlots) {
     long memoryBytes = estimateIteration(phase.getMetrics()).getMemoryBytes();
-    UnitSlots slots = context.planUnits(weights, memoryBytes);
+    UnitSlots slots = context.planUnits(weights, inputSlots, memoryBytes);
     PartitionSlots.Builder planned = PartitionSlots.newBuilder();
     IntStream.of(slots.homes()).forEach(planned::addHomes);
     IntStream.of(slots.standbys()).forEach(planned::addStandbys);

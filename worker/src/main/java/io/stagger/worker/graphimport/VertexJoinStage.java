@@ -124,7 +124,7 @@ public final class VertexJoinStage extends PipelineStage {
   }
 
   @Override
-  public PartitionSlots planPartitions(Phase phase, long[] weights) {
+  public PartitionSlots planPartitions(Phase phase, long[] weights, int[] inputSlots) {
     PartitionSlots.Builder slots = PartitionSlots.newBuilder();
     for (int unit = 0; unit < weights.length; unit++) {
       slots

@@ -99,12 +99,14 @@ final class HostLister {
             && section.getManifestChecksumsCount() > 0) {
           addManifest(listLocation(specs.get(index), _ -> {}), section);
         }
-        for (ListedFile.Builder file : section.getFilesBuilderList()) {
-          if (names.contains(file.getName())) {
-            file.setChecksum(
-                files
-                    .getFile(file.getName(), file.getSize(), file.getFingerprint())
-                    .computeChecksum());
+        List<ListedFile> listedFiles = section.getFilesList();
+        int[] checksums =
+            listedFiles.parallelStream()
+                .mapToInt(file -> names.contains(file.getName()) ? computeChecksum(file) : 0)
+                .toArray();
+        for (int file = 0; file < checksums.length; file++) {
+          if (names.contains(section.getFiles(file).getName())) {
+            section.getFilesBuilder(file).setChecksum(checksums[file]);
           }
         }
         sections.add(section.build());
@@ -118,6 +120,10 @@ final class HostLister {
       listing.setInputs(index, input);
     }
     return listing.build();
+  }
+
+  private int computeChecksum(ListedFile file) {
+    return files.getFile(file.getName(), file.getSize(), file.getFingerprint()).computeChecksum();
   }
 
   /** Repeats the listing if an output on the workers is replaced or deleted during it. */

@@ -157,7 +157,7 @@ public final class Placement {
   }
 
   /** See {@link StageContext#planUnits}. */
-  UnitSlots planUnits(long[] unitWeights, long memoryBytes, boolean keepsGroups) {
+  UnitSlots planUnits(long[] unitWeights, int[] builders, long memoryBytes, boolean keepsGroups) {
     long stayingDomainCount =
         IntStream.range(0, getSlotCount())
             .filter(slots::isStaying)
@@ -173,6 +173,6 @@ public final class Placement {
             stayingDomainCount > 1 ? slots::isStaying : slots::isLive,
             unitWeights,
             memoryBytes)
-        .planUnits(new int[unitWeights.length][0], keepsGroups);
+        .planNewUnits(builders, keepsGroups);
   }
 }

@@ -8,6 +8,7 @@ import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.runtime.EventLoop;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
@@ -33,8 +34,15 @@ public interface StageContext extends StageLinks, StageThreads, StageControl {
    * @param memoryBytes the dataset's memory estimate, or 0 if it is unknown
    */
   default UnitSlots planUnits(long[] unitWeights, long memoryBytes) {
+    int[] builders = new int[unitWeights.length];
+    Arrays.fill(builders, -1);
+    return planUnits(unitWeights, builders, memoryBytes);
+  }
+
+  /** As above, but prefers the slot in {@code builders} that will build each unit, or -1. */
+  default UnitSlots planUnits(long[] unitWeights, int[] builders, long memoryBytes) {
     boolean isGraph = getAssignment().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
-    return getPlacement().planUnits(unitWeights, memoryBytes, /* keepsGroups= */ isGraph);
+    return getPlacement().planUnits(unitWeights, builders, memoryBytes, /* keepsGroups= */ isGraph);
   }
 
   /** Returns the job's algorithm, built in or from its jar. ITERATE stages only. */

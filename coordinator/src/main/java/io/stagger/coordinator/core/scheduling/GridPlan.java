@@ -41,11 +41,9 @@ record GridPlan(List<WorkerInfo> workers, Grid grid, List<BlockRef> unitBlocks) 
     boolean isGraph = spec.getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
     List<BlockRef> unitBlocks = listUnitBlocks(stage.getSource());
     List<List<WorkerInfo>> holders = unitBlocks.stream().map(blocks::listLiveHolders).toList();
-    SlotLayout layout =
-        SlotLayout.arrangeWorkers(
-            members.stream().sorted(WorkerTable.ATTEMPT_ORDER).toList(),
-            getGroupSize(spec, members.size()),
-            isGraph ? findMedianUnits(holders) : Map.of());
+    List<WorkerInfo> workers = members.stream().sorted(WorkerTable.ATTEMPT_ORDER).toList();
+    int groupSize = getGroupSize(spec, members.size());
+    SlotLayout layout = arrangeWorkers(workers, groupSize, isGraph ? holders : List.of());
     Map<Long, Integer> slotsByIncarnation = new HashMap<>();
     layout
         .workers()
@@ -99,6 +97,16 @@ record GridPlan(List<WorkerInfo> workers, Grid grid, List<BlockRef> unitBlocks) 
     return size.matches("\\d{1,4}")
         ? Integer.parseInt(size)
         : SlotLayout.chooseGroupSize(workerCount);
+  }
+
+  /** An import of local shards uses the default groups, whose units are no contiguous ranges. */
+  private static SlotLayout arrangeWorkers(
+      List<WorkerInfo> workers, int groupSize, List<List<WorkerInfo>> holders) {
+    SlotLayout byPosition = SlotLayout.arrangeWorkers(workers, groupSize, findMedianUnits(holders));
+    SlotLayout byDefault = SlotLayout.arrangeWorkers(workers, groupSize, Map.of());
+    return byDefault.countUnitsInOneGroup(holders) > byPosition.countUnitsInOneGroup(holders)
+        ? byDefault
+        : byPosition;
   }
 
   /** A worker holds the units of its group, and a few others that repair has given it. */

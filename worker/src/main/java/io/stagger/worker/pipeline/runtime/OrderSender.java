@@ -5,7 +5,10 @@ import io.stagger.worker.pipeline.proto.Locations;
 import io.stagger.worker.pipeline.proto.Orders;
 import io.stagger.worker.pipeline.proto.PartitionSlots;
 import io.stagger.worker.pipeline.proto.PipelineMessage;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -61,11 +64,26 @@ final class OrderSender {
     orders.clear();
   }
 
+  /**
+   * Returns the slot with the largest part of the input of the last phase's {@code task}, or -1.
+   */
+  private int findInputSlot(int task) {
+    return lineage
+        .estimateInputBytes(new TaskKey(lineage.getPhaseCount() - 1, task))
+        .int2LongEntrySet()
+        .stream()
+        .max(Comparator.comparingLong(Int2LongMap.Entry::getLongValue))
+        .map(held -> Math.max(-1, held.getIntKey()))
+        .orElse(-1);
+  }
+
   /** Returns whether {@code phase} stores blocks. */
   private boolean planPartitions(Phase phase) {
     if (partitionSlots == null) {
       long[] weights = phase.listPartitionWeights();
-      partitionSlots = weights.length == 0 ? null : host.planPartitions(phase, weights);
+      int[] inputSlots = new int[weights.length];
+      Arrays.setAll(inputSlots, task -> task < phase.getTaskCount() ? findInputSlot(task) : -1);
+      partitionSlots = weights.length == 0 ? null : host.planPartitions(phase, weights, inputSlots);
     }
     return partitionSlots != null;
   }

@@ -36,8 +36,12 @@ public interface PipelineHost {
   /** Derives the first phase, and passes it to {@link PipelineNode#startPipeline}. */
   void applySetup(ByteString setup);
 
-  /** Chooses the holders of the blocks of partitions with these {@code weights}. */
-  PartitionSlots planPartitions(Phase phase, long[] weights);
+  /**
+   * Chooses the holders of the blocks of partitions with these {@code weights}.
+   *
+   * @param inputSlots for each partition, the slot with most input of the task at its index, or -1
+   */
+  PartitionSlots planPartitions(Phase phase, long[] weights, int[] inputSlots);
 
   /** Tells the scheduler's worker of each step that it starts. */
   void onStepScheduled(Step step);

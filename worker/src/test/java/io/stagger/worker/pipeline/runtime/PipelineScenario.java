@@ -160,7 +160,7 @@ final class PipelineScenario implements AutoCloseable {
     }
 
     @Override
-    public PartitionSlots planPartitions(Phase phase, long[] weights) {
+    public PartitionSlots planPartitions(Phase phase, long[] weights, int[] inputSlots) {
       UnitSlots slots = context.planUnits(weights, 0);
       return PartitionSlots.newBuilder()
           .addAllHomes(IntStream.of(slots.homes()).boxed().toList())
