@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /** The event loop of one process, which can be paused, slowed and killed. */
@@ -28,8 +29,15 @@ public final class SimulatedProcess implements EventLoop {
 
   /** Creates a pool whose tasks take from 0.1 to 2 ms. */
   public TaskPool createTaskPool(int threadCount) {
+    return createScaledTaskPool(threadCount, () -> 1);
+  }
+
+  /** Creates a pool whose tasks take {@code factor} times as long as that. */
+  public TaskPool createScaledTaskPool(int threadCount, IntSupplier factor) {
     RandomGenerator random = simulator.createRandom();
-    return createTaskPool(threadCount, _ -> Duration.ofNanos(random.nextLong(100_000, 2_000_000)));
+    return createTaskPool(
+        threadCount,
+        _ -> Duration.ofNanos(factor.getAsInt() * random.nextLong(100_000, 2_000_000)));
   }
 
   /** Creates a pool whose tasks take {@code taskDuration} times the slowdown of this process. */

@@ -9,8 +9,8 @@ import io.stagger.coordinator.proto.StageView;
 import io.stagger.coordinator.proto.StartAttempt;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.grid.SlotTable;
+import io.stagger.transport.grid.UnitSlots;
 import io.stagger.transport.proto.BlockRef;
-import io.stagger.transport.proto.Grid;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.PlacementChange;
@@ -205,7 +205,8 @@ final class AttemptTransitions {
         && stage.getAttempt().getChangesCount() == command.getBaseEpoch()
         && command.getChange().getBindingsList().stream()
             .allMatch(binding -> state.getWorkers().isUp(binding.getWorker().getIncarnation()))) {
-      recordChange(stage, command.getChange());
+      recordChange(
+          stage, SlotReplacer.addReplacements(state.getBlocks(), stage, command.getChange()));
     }
   }
 
@@ -229,8 +230,10 @@ final class AttemptTransitions {
     if (change.getLostMembersCount() == 0) {
       return;
     } else if (stage.hasGrid()) {
-      if (canContinue(stage, slots.applyChange(change.build()))) {
-        recordChange(stage, change.build());
+      PlacementChange completed =
+          SlotReplacer.addReplacements(state.getBlocks(), stage, change.build());
+      if (canContinue(stage, completed)) {
+        recordChange(stage, completed);
       } else {
         abortAttempt(stage.getAttemptId());
       }
@@ -259,19 +262,20 @@ final class AttemptTransitions {
     recordChange(stage, change.build());
   }
 
-  /** Returns whether the attempt of {@code stage}, which has a grid, can run on {@code slots}. */
-  private boolean canContinue(JobStage stage, SlotTable slots) {
+  /** Returns whether the attempt of {@code stage}, which has a grid, survives {@code change}. */
+  private boolean canContinue(JobStage stage, PlacementChange change) {
+    SlotTable slots = stage.getSlots().applyChange(change);
     List<WorkerInfo> survivors = slots.getLiveSlots().stream().mapToObj(slots::getWorker).toList();
-    Grid grid = stage.getAssignment().getGrid();
+    UnitSlots units = stage.getUnitSlots().applyChange(change);
     boolean lacksInputHost =
         stage.getRecord().getCheckpoint().getNeedsAllHosts()
             && !listHosts(survivors).containsAll(listHosts(stage.getAssignment().getMembersList()));
     return !lacksInputHost
         && WorkerTable.countFailureDomains(survivors) >= BlockClient.DURABLE_COPY_COUNT
         && isReadable(stage.getAssignment().getSource(), Set.of())
-        && IntStream.range(0, grid.getHomeSlotsCount())
-            .allMatch(unit ->
-                slots.isLive(grid.getHomeSlots(unit)) || slots.isLive(grid.getStandbySlots(unit)));
+        && IntStream.range(0, units.getUnitCount())
+            .allMatch(
+                unit -> slots.isLive(units.homes()[unit]) || slots.isLive(units.standbys()[unit]));
   }
 
   private static Set<String> listHosts(List<WorkerInfo> workers) {

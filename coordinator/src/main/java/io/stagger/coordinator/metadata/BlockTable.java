@@ -11,6 +11,7 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -108,6 +109,18 @@ public final class BlockTable {
 
   public static List<BlockId> listBlockIds(Manifest manifest) {
     return manifest.getEntriesList().stream().map(entry -> entry.getBlock().getId()).toList();
+  }
+
+  /** Returns the first block of each unit of {@code source}. */
+  public static List<BlockRef> listUnitBlocks(Manifest source) {
+    BlockRef[] unitBlocks = new BlockRef[source.getPartitionCount()];
+    Arrays.fill(unitBlocks, BlockRef.getDefaultInstance());
+    for (ManifestEntry entry : source.getEntriesList().reversed()) {
+      entry.getPartitionsList().stream()
+          .filter(unit -> unit < unitBlocks.length)
+          .forEach(unit -> unitBlocks[unit] = entry.getBlock());
+    }
+    return List.of(unitBlocks);
   }
 
   public static boolean isResultEntry(ManifestEntry entry) {

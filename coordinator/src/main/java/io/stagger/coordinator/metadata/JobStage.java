@@ -5,6 +5,7 @@ import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobRecordOrBuilder;
 import io.stagger.coordinator.proto.StageRecord;
 import io.stagger.transport.grid.SlotTable;
+import io.stagger.transport.grid.UnitSlots;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
@@ -144,6 +145,17 @@ public record JobStage(JobRecord job, int index) {
 
   public SlotTable getSlots() {
     return SlotTable.of(getAssignment().getMembersList(), getAttempt().getChangesList());
+  }
+
+  public UnitSlots getUnitSlots() {
+    return UnitSlots.of(getAssignment().getGrid(), getAttempt().getChangesList());
+  }
+
+  /** Lists the sizes of the runs of slots within which a unit can move: a graph's groups. */
+  public List<Integer> listMovementGroupSizes() {
+    return job.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH
+        ? getAssignment().getGrid().getGroupSizesList()
+        : List.of(getAssignment().getMembersCount());
   }
 
   public BitSet getLiveMembers() {

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -53,6 +54,7 @@ final class SimulatedCluster {
   private final Shape shape;
   private final List<CoordinatorSlot> coordinators = new ArrayList<>();
   private final List<WorkerSlot> workers = new ArrayList<>();
+  private final Set<WorkerSlot> corruptedWorkers = new LinkedHashSet<>();
 
   private Consumer<String> beforeTask = _ -> {};
   private Runnable beforeComputeTask = () -> {};
@@ -94,6 +96,7 @@ final class SimulatedCluster {
     consensus = new SimulatedConsensus(simulator, network, onCommit);
     random = simulator.createRandom();
     shape = chooseShape.apply(random);
+    simulator.addInvariant(() -> corruptedWorkers.forEach(WorkerSlot::observeCorruptedFiles));
     for (int index = 0; index < COORDINATOR_COUNT; index++) {
       coordinators.add(new CoordinatorSlot("coordinator-" + index));
     }
@@ -244,11 +247,11 @@ final class SimulatedCluster {
     private @Nullable WorkerNode node;
     private @Nullable HaltReport haltReport;
     private boolean isEphemeral;
+    private int computeSlowdown = 1;
 
     WorkerSlot(String host, int index) {
       super(host, index);
       nodeId = "worker-" + index;
-      simulator.addInvariant(this::observeCorruptedFiles);
     }
 
     /** A file that a fault corrupted counts as a copy only from the event that syncs it. */
@@ -274,6 +277,11 @@ final class SimulatedCluster {
     /** Applies from the next start. */
     void setEphemeral(boolean isEphemeral) {
       this.isEphemeral = isEphemeral;
+    }
+
+    /** Unlike the slowdown of the process, this leaves the disk and block transfers fast. */
+    void setComputeSlowdown(int factor) {
+      computeSlowdown = factor;
     }
 
     /** Acts as SIGTERM does: the process exits once the leader permits it. */
@@ -309,6 +317,7 @@ final class SimulatedCluster {
       if (!names.isEmpty()) {
         String name = names.get(chooser.nextInt(names.size()));
         corruptedUnsyncedFiles.add(name);
+        corruptedWorkers.add(this);
         disk.corruptFile(name, 0);
       }
     }
@@ -360,7 +369,8 @@ final class SimulatedCluster {
               loop,
               CpuClock.NONE,
               new HostTaskPool(
-                  loop.createTaskPool(threadCount > 0 ? threadCount : random.nextInt(1, 3)),
+                  loop.createScaledTaskPool(
+                      threadCount > 0 ? threadCount : random.nextInt(1, 3), () -> computeSlowdown),
                   () -> {
                     beforeTask.accept(getHost());
                     beforeComputeTask.run();

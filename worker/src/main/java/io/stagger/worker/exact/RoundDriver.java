@@ -179,6 +179,9 @@ final class RoundDriver<M>
   }
 
   void applyPlacement(Placement previous, Placement current) {
+    if (current.getReplacementEpoch() == current.getEpoch()) {
+      store.fetchPartitions(context.getBlocks(), this::onProgress);
+    }
     int[] lostWorkers = current.listLostSlots(previous);
     if (lostWorkers.length == 0) {
       return;

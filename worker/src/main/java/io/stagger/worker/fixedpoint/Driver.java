@@ -59,6 +59,11 @@ final class Driver
 
   private boolean hasHandedOver;
 
+  private final long startNanos;
+
+  /** The time until the first round of this attempt, or 0 before it and on a worker that joined. */
+  private long startupNanos;
+
   Driver(
       StageContext context,
       Topology topology,
@@ -72,6 +77,7 @@ final class Driver
     this.job = job;
     StageAssignment assignment = context.getAssignment();
     EventLoop loop = context.getEventLoop();
+    startNanos = loop.nanoTime();
     JobParameters switches = TuningSwitches.parse(assignment.getSpec());
 
     boolean reassigns =
@@ -184,9 +190,22 @@ final class Driver
   }
 
   private void reportProgress() {
+    // A new attempt would open and index every unit again, and exchange totals.
+    if (startupNanos == 0
+        && grid.getPlacement().getBindingEpoch(grid.getLocalSlot()) == 0
+        && planner.countRounds()
+            > context.getAssignment().getCheckpoint().getSummary().getRounds()) {
+      startupNanos = context.getEventLoop().nanoTime() - startNanos;
+    }
     context.reportProgress(
         Convergence.describeProgress(
-            job.getJob(), planner.getProgress(), planner.countRounds(), planner.countExchanges()));
+                job.getJob(),
+                planner.getProgress(),
+                planner.countRounds(),
+                planner.countExchanges())
+            .toBuilder()
+            .setCacheRebuildNanos(startupNanos)
+            .build());
     context.reportSlowdown(meter.getSlowdown());
   }
 
@@ -239,6 +258,11 @@ final class Driver
       return;
     }
     handleEvent(() -> {
+      if (current.getReplacementEpoch() == current.getEpoch()) {
+        grid.updateHolders();
+        table.updateUnits();
+        loader.fetchMissingBlocks();
+      }
       for (int slot : lostSlots) {
         recovery.recordLoss(slot, current.getEpoch());
         resetSlot(slot);

@@ -25,9 +25,9 @@ final class Grid {
     groupsBySlot = IntStream.range(0, topology.getWorkerCount()).map(topology::getGroup).toArray();
     slotsByGroup = new int[topology.getGroupCount()][];
     Arrays.setAll(slotsByGroup, topology::listGroupWorkers);
-    Placement placement = topology.getPlacement();
-    homes = IntStream.range(0, placement.getPartitionCount()).map(placement::getHomeSlot).toArray();
-    standbys = IntStream.range(0, homes.length).map(placement::getStandbySlot).toArray();
+    homes = new int[topology.getPlacement().getPartitionCount()];
+    standbys = new int[homes.length];
+    updateHolders();
     for (int unit = 0; unit < homes.length; unit++) {
       if (getGroup(homes[unit]) != getGroup(standbys[unit])) {
         throw new IllegalArgumentException(
@@ -45,6 +45,12 @@ final class Grid {
   /** Returns whether only urgent changes pass through relays, and all else goes to its owner. */
   boolean hasDirectRoutes() {
     return hasDirectRoutes;
+  }
+
+  /** Follows the replacements of the current placement, which leave each unit in its group. */
+  void updateHolders() {
+    Arrays.setAll(homes, getPlacement()::getHomeSlot);
+    Arrays.setAll(standbys, getPlacement()::getStandbySlot);
   }
 
   Placement getPlacement() {

@@ -41,7 +41,9 @@ final class HeldUnit {
   static final List<Phase> PHASES = List.of(Phase.values());
 
   final int index;
-  final int otherHolder;
+
+  /** A live slot may take the place of a vacant one. */
+  int otherHolder;
 
   /** The length of the unit's block, which estimates its work before it is open. */
   final long cost;
@@ -65,6 +67,7 @@ final class HeldUnit {
    */
   boolean isFetched;
 
+  boolean hasRequestedBlock;
   boolean hasRequestedInputs;
   boolean hasRequestedCheckpoint;
   @Nullable Inputs inputs;
@@ -99,9 +102,8 @@ final class HeldUnit {
   double backupWork = Backups.FIRST_BACKUP_WORK;
   boolean isSendingBackup;
 
-  HeldUnit(int index, int otherHolder, long cost) {
+  HeldUnit(int index, long cost) {
     this.index = index;
-    this.otherHolder = otherHolder;
     this.cost = cost;
   }
 

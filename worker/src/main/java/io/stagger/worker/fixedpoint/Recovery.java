@@ -82,7 +82,10 @@ final class Recovery {
   }
 
   private boolean isOutdated() {
-    return links.getEpoch().getPlacementEpoch() < minPlacementEpoch;
+    int placementEpoch = links.getEpoch().getPlacementEpoch();
+    // A worker that has joined waits in an epoch that precedes every placement.
+    return placementEpoch < minPlacementEpoch
+        || (placementEpoch >= 0 && placementEpoch < grid.getPlacement().getReplacementEpoch());
   }
 
   /**

@@ -121,15 +121,17 @@ final class UnitLoader {
   /** Copies the blocks that this slot lacks, those of its home units first. */
   void fetchMissingBlocks() {
     table.listUnits().stream()
-        .filter(unit -> !hasBlock(unit))
+        .filter(unit -> !unit.hasRequestedBlock && !hasBlock(unit))
         .sorted(Comparator.comparing(unit -> !table.isHome(unit)))
-        .forEach(unit ->
-            blocks.fetchBlock(
-                getBlock(unit),
-                () -> {
-                  unit.isFetched = true;
-                  onEvent.run();
-                }));
+        .forEach(unit -> {
+          unit.hasRequestedBlock = true;
+          blocks.fetchBlock(
+              getBlock(unit),
+              () -> {
+                unit.isFetched = true;
+                onEvent.run();
+              });
+        });
   }
 
   boolean hasBlock(HeldUnit unit) {

@@ -29,6 +29,7 @@ final class UnitTable {
   private final Links links;
   private final StatusBoard board;
   private final StageControl control;
+  private final Manifest dataset;
   private final Map<Integer, HeldUnit> unitsByIndex = new HashMap<>();
   private final List<HeldUnit> units = new ArrayList<>();
 
@@ -43,17 +44,28 @@ final class UnitTable {
     this.links = links;
     this.board = board;
     this.control = control;
+    this.dataset = dataset;
+    updateUnits();
+  }
+
+  /** Follows the holders of the grid. An added unit has no owner until the next epoch. */
+  void updateUnits() {
     for (int index : grid.listUnits(grid.getLocalGroup())) {
       if (grid.isHeld(index)) {
-        HeldUnit unit =
-            new HeldUnit(
-                index,
-                grid.getOtherHolder(index, grid.getLocalSlot()),
-                Math.max(1, dataset.getEntries(index).getBlock().getLength()));
-        units.add(unit);
-        unitsByIndex.put(index, unit);
+        unitsByIndex.computeIfAbsent(index, this::addUnit).otherHolder =
+            grid.getOtherHolder(index, grid.getLocalSlot());
       }
     }
+  }
+
+  private HeldUnit addUnit(int index) {
+    units.add(new HeldUnit(index, Math.max(1, dataset.getEntries(index).getBlock().getLength())));
+    return units.getLast();
+  }
+
+  /** Claims are valid only between workers that agree on the holders. Another epoch follows. */
+  private boolean precedesReplacement() {
+    return links.getEpoch().getPlacementEpoch() < grid.getPlacement().getReplacementEpoch();
   }
 
   List<HeldUnit> listUnits() {
@@ -134,6 +146,9 @@ final class UnitTable {
       unit.version = 0;
       unit.taskCount = 0;
       unit.residual = Double.POSITIVE_INFINITY;
+      if (!isExcluded && precedesReplacement()) {
+        continue;
+      }
       if (isExcluded || excludedSlots.get(unit.otherHolder)) {
         decideOwner(unit, !isExcluded);
       } else if (epoch.getKeepsOwners()) {
@@ -144,8 +159,9 @@ final class UnitTable {
             .putRanks(unit.index, unit.claimedRank);
       }
     }
-    if (epoch.getKeepsOwners() && countOwnedUnits() > 0) {
-      // The frames of the counted exchange spread the epoch.
+    if ((epoch.getKeepsOwners() && countOwnedUnits() > 0)
+        || (!isExcluded && precedesReplacement())) {
+      // The frames of the counted exchange spread the epoch, or a later epoch replaces it.
       return;
     }
     for (int peer : grid.listSlots(grid.getLocalGroup())) {
@@ -168,6 +184,9 @@ final class UnitTable {
   }
 
   void applyClaims(int sender, Claims claims) {
+    if (precedesReplacement()) {
+      return;
+    }
     for (HeldUnit unit : units) {
       if (unit.otherHolder == sender && unit.owner == HeldUnit.Owner.UNDECIDED) {
         long otherRank = claims.getRanksOrDefault(unit.index, 0);

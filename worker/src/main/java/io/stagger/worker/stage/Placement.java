@@ -19,49 +19,57 @@ import java.util.stream.IntStream;
 public final class Placement {
   private final SlotTable slots;
   private final Grid grid;
+  private final UnitSlots units;
   private final int[] owners;
+  private final int replacementEpoch;
 
-  private Placement(SlotTable slots, Grid grid, int[] owners) {
+  private Placement(
+      SlotTable slots, Grid grid, UnitSlots units, int[] owners, int replacementEpoch) {
     this.slots = slots;
     this.grid = grid;
+    this.units = units;
     this.owners = owners;
+    this.replacementEpoch = replacementEpoch;
   }
 
   /** Returns the placement at which the receiver of {@code assignment} starts. */
   public static Placement of(StageAssignment assignment) {
-    SlotTable slots = SlotTable.of(assignment.getMembersList(), assignment.getEarlierChangesList());
-    Grid grid = assignment.getGrid();
-    return new Placement(
-        slots,
-        grid,
-        grid.getHomeSlotsCount() > 0
-            ? listDefaultOwners(slots, grid)
-            : assignment.getInitialOwnersList().stream().mapToInt(owner -> owner).toArray());
+    UnitSlots units = UnitSlots.of(assignment.getGrid(), List.of());
+    Placement placement =
+        new Placement(
+            SlotTable.of(assignment.getMembersList(), List.of()),
+            assignment.getGrid(),
+            units,
+            units.getUnitCount() > 0
+                ? units.homes()
+                : assignment.getInitialOwnersList().stream().mapToInt(owner -> owner).toArray(),
+            0);
+    for (PlacementChange change : assignment.getEarlierChangesList()) {
+      placement = placement.applyChange(change);
+    }
+    return placement;
   }
 
   /** Returns the placement at the next epoch. */
   public Placement applyChange(PlacementChange change) {
     SlotTable nextSlots = slots.applyChange(change);
-    if (grid.getHomeSlotsCount() > 0) {
-      return new Placement(nextSlots, grid, listDefaultOwners(nextSlots, grid));
-    }
+    UnitSlots nextUnits = units.applyChange(change);
     int[] nextOwners = owners.clone();
     for (int i = 0; i < change.getPartitionsCount(); i++) {
       nextOwners[change.getPartitions(i)] = change.getNewOwners(i);
     }
-    return new Placement(nextSlots, grid, nextOwners);
-  }
-
-  private static int[] listDefaultOwners(SlotTable slots, Grid grid) {
-    return IntStream.range(0, grid.getHomeSlotsCount())
-        .map(unit -> {
-          int home = grid.getHomeSlots(unit);
-          int standby = grid.getStandbySlots(unit);
-          boolean prefersStandby =
-              !slots.isLive(home) || slots.getBindingEpoch(standby) < slots.getBindingEpoch(home);
-          return prefersStandby && slots.isLive(standby) ? standby : home;
-        })
-        .toArray();
+    for (int unit = 0; unit < units.getUnitCount(); unit++) {
+      if (!nextSlots.isLive(owners[unit])) {
+        int home = nextUnits.homes()[unit];
+        nextOwners[unit] = nextSlots.isLive(home) ? home : nextUnits.standbys()[unit];
+      }
+    }
+    return new Placement(
+        nextSlots,
+        grid,
+        nextUnits,
+        nextOwners,
+        change.getReplacementsCount() > 0 ? nextSlots.getEpoch() : replacementEpoch);
   }
 
   public int getEpoch() {
@@ -136,17 +144,25 @@ public final class Placement {
 
   /** Returns the slot that runs {@code unit} at first. Only an attempt with a grid has it. */
   public int getHomeSlot(int unit) {
-    return grid.getHomeSlots(unit);
+    return units.homes()[unit];
   }
 
   /** Returns the other slot that may run {@code unit}. Only an attempt with a grid has it. */
   public int getStandbySlot(int unit) {
-    return grid.getStandbySlots(unit);
+    return units.standbys()[unit];
+  }
+
+  /**
+   * Returns the last epoch in which a unit got a new slot in place of a vacant one, or 0. A live
+   * slot never loses a unit.
+   */
+  public int getReplacementEpoch() {
+    return replacementEpoch;
   }
 
   /**
    * Returns the slot that owns {@code partition} unless the stage has moved it. With a grid, that
-   * is its live slot with the earliest binding, and its home if both are equally early.
+   * is at first its home, and it changes only when that slot becomes vacant.
    */
   public int getOwner(int partition) {
     return owners[partition];

@@ -10,12 +10,9 @@ import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.Grid;
 import io.stagger.transport.proto.JobSpec;
-import io.stagger.transport.proto.Manifest;
-import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +36,7 @@ record GridPlan(List<WorkerInfo> workers, Grid grid, List<BlockRef> unitBlocks) 
       BlockTable blocks, JobStage stage, Collection<WorkerInfo> members, boolean followsMemory) {
     JobSpec spec = stage.job().getSpec();
     boolean isGraph = spec.getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
-    List<BlockRef> unitBlocks = listUnitBlocks(stage.getSource());
+    List<BlockRef> unitBlocks = BlockTable.listUnitBlocks(stage.getSource());
     List<List<WorkerInfo>> holders = unitBlocks.stream().map(blocks::listLiveHolders).toList();
     List<WorkerInfo> workers = members.stream().sorted(WorkerTable.ATTEMPT_ORDER).toList();
     int groupSize = getGroupSize(spec, members.size());
@@ -78,17 +75,6 @@ record GridPlan(List<WorkerInfo> workers, Grid grid, List<BlockRef> unitBlocks) 
     IntStream.of(units.homes()).forEach(grid::addHomeSlots);
     IntStream.of(units.standbys()).forEach(grid::addStandbySlots);
     return new GridPlan(layout.workers(), grid.build(), unitBlocks);
-  }
-
-  static List<BlockRef> listUnitBlocks(Manifest source) {
-    BlockRef[] unitBlocks = new BlockRef[source.getPartitionCount()];
-    Arrays.fill(unitBlocks, BlockRef.getDefaultInstance());
-    for (ManifestEntry entry : source.getEntriesList().reversed()) {
-      entry.getPartitionsList().stream()
-          .filter(unit -> unit < unitBlocks.length)
-          .forEach(unit -> unitBlocks[unit] = entry.getBlock());
-    }
-    return List.of(unitBlocks);
   }
 
   /** The workers reject a switch that is not a number. */

@@ -2,19 +2,20 @@ package io.stagger.coordinator.core.scheduling;
 
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.core.term.Term;
+import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.StageState;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.StartAttempt;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.grid.SlotTable;
+import io.stagger.transport.grid.UnitSlots;
 import io.stagger.transport.proto.AttemptReport;
-import io.stagger.transport.proto.DatasetKind;
-import io.stagger.transport.proto.Grid;
 import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +41,9 @@ final class GridSwitcher {
   /** The units of a vacant slot have no standby, which ends a grid if no replacement arrives. */
   private static final long MAX_VACANCY_NANOS = Duration.ofSeconds(90).toNanos();
 
+  /** Such a vacancy also lasts this many times as long as a rebuild of the caches. */
+  private static final int VACANCY_TO_REBUILD_RATIO = 20;
+
   /** Workers that join during the copies change the plan only if they add this part of it. */
   private static final double MIN_REPLAN_GROWTH = 0.1;
 
@@ -51,7 +55,7 @@ final class GridSwitcher {
     private final long initialRoundCount;
     private long updateNanos;
     private double lostNanos;
-    private long vacantNanos;
+    private final long[] vacantNanosBySlot;
     private long cacheRebuildNanos;
     private boolean hasProgress;
     private boolean isRequested;
@@ -61,6 +65,13 @@ final class GridSwitcher {
       attemptId = stage.getAttemptId();
       initialRoundCount = stage.getAssignment().getCheckpoint().getSummary().getRounds();
       updateNanos = nowNanos;
+      vacantNanosBySlot = new long[stage.getAssignment().getMembersCount()];
+    }
+
+    boolean isWorthwhile() {
+      return lostNanos >= (double) (MAX_LOST_NANOS + cacheRebuildNanos)
+          || Arrays.stream(vacantNanosBySlot).max().orElse(0)
+              >= MAX_VACANCY_NANOS + VACANCY_TO_REBUILD_RATIO * cacheRebuildNanos;
     }
   }
 
@@ -118,7 +129,7 @@ final class GridSwitcher {
         prepared != null
                 && isSwitching(stage)
                 && isCurrent(prepared.plan(), workers)
-                && prepared.plan().unitBlocks().equals(GridPlan.listUnitBlocks(stage.getSource()))
+                && prepared.plan().unitBlocks().equals(BlockTable.listUnitBlocks(stage.getSource()))
             ? prepared.plan()
             : planGrid(stage, workers);
     plan.workers().forEach(worker -> start.addSlotIncarnations(worker.getIncarnation()));
@@ -144,11 +155,10 @@ final class GridSwitcher {
     }
     SlotTable slots = stage.getSlots();
     updateCosts(state, stage, slots, eligible);
-    if (hasUnitWithoutStayingSlot(stage.getAssignment().getGrid(), slots)) {
+    if (hasUnitWithoutStayingSlot(stage.getUnitSlots(), slots)) {
       // The notice may end at any time, and the new grid can fetch its blocks by itself.
       requestHandover(state, stage);
-    } else if (state.lostNanos < (double) (MAX_LOST_NANOS + state.cacheRebuildNanos)
-        && state.vacantNanos < MAX_VACANCY_NANOS) {
+    } else if (!state.isWorthwhile()) {
       state.preparation = null;
     } else {
       if (state.preparation == null || !isCurrent(state.preparation.plan(), eligible)) {
@@ -180,21 +190,18 @@ final class GridSwitcher {
             ? 0
             : 1 - countEffectiveThreads(stage, slots) / countThreads(eligible);
     state.lostNanos = lostFraction > 0 ? state.lostNanos + lostFraction * elapsedNanos : 0;
-    state.vacantNanos = liveCount < slots.getSlotCount() ? state.vacantNanos + elapsedNanos : 0;
+    long[] vacantNanos = state.vacantNanosBySlot;
+    Arrays.setAll(vacantNanos, slot -> slots.isLive(slot) ? 0 : vacantNanos[slot] + elapsedNanos);
   }
 
   /** Returns the thread count of a new grid that would be as fast as the present one. */
   private static double countEffectiveThreads(JobStage stage, SlotTable slots) {
     List<WorkerInfo> firstWorkers = stage.getAssignment().getMembersList();
-    // A graph unit cannot leave its group, so the group that has lost the most decides.
-    List<Integer> groupSizes =
-        stage.job().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH
-            ? stage.getAssignment().getGrid().getGroupSizesList()
-            : List.of(firstWorkers.size());
     long totalThreadCount = countThreads(firstWorkers);
     double threadCount = Double.POSITIVE_INFINITY;
     int start = 0;
-    for (int size : groupSizes) {
+    // The group that has lost the most decides.
+    for (int size : stage.listMovementGroupSizes()) {
       List<WorkerInfo> staying =
           IntStream.range(start, start + size)
               .filter(slots::isStaying)
@@ -210,11 +217,9 @@ final class GridSwitcher {
     return threadCount;
   }
 
-  private static boolean hasUnitWithoutStayingSlot(Grid grid, SlotTable slots) {
-    return IntStream.range(0, grid.getHomeSlotsCount())
-        .anyMatch(unit ->
-            !slots.isStaying(grid.getHomeSlots(unit))
-                && !slots.isStaying(grid.getStandbySlots(unit)));
+  private static boolean hasUnitWithoutStayingSlot(UnitSlots units, SlotTable slots) {
+    return !IntStream.range(0, units.getUnitCount())
+        .allMatch(unit -> units.hasStayingSlot(unit, slots));
   }
 
   private static boolean isCurrent(GridPlan plan, Collection<WorkerInfo> workers) {

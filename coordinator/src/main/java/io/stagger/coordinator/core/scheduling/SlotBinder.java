@@ -9,7 +9,7 @@ import io.stagger.coordinator.proto.SlotChange;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.grid.SlotTable;
-import io.stagger.transport.proto.Grid;
+import io.stagger.transport.grid.UnitSlots;
 import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.SlotBinding;
 import io.stagger.transport.proto.WorkerInfo;
@@ -98,15 +98,13 @@ final class SlotBinder {
     if (!slots.isLeaving(slot) || !hasHandedOver(stage, slots, slot)) {
       return false;
     }
-    Grid grid = stage.getAssignment().getGrid();
+    UnitSlots units = stage.getUnitSlots();
     List<WorkerInfo> staying =
         slots.getLiveSlots().stream().filter(slots::isStaying).mapToObj(slots::getWorker).toList();
     return WorkerTable.countFailureDomains(staying) >= BlockClient.DURABLE_COPY_COUNT
-        && IntStream.range(0, grid.getHomeSlotsCount())
-            .filter(unit -> grid.getHomeSlots(unit) == slot || grid.getStandbySlots(unit) == slot)
-            .allMatch(unit ->
-                slots.isStaying(grid.getHomeSlots(unit))
-                    || slots.isStaying(grid.getStandbySlots(unit)));
+        && IntStream.range(0, units.getUnitCount())
+            .filter(unit -> units.homes()[unit] == slot || units.standbys()[unit] == slot)
+            .allMatch(unit -> units.hasStayingSlot(unit, slots));
   }
 
   private boolean hasHandedOver(JobStage stage, SlotTable slots, int slot) {

@@ -57,6 +57,11 @@ public final class SliceStore<M> {
     this.layout = layout;
     this.loader = loader;
     this.points = points;
+    updatePeers();
+    addHomePartitions();
+  }
+
+  private void updatePeers() {
     Placement placement = topology.getPlacement();
     for (int partition = 0; partition < layout.partitionCount(); partition++) {
       if (placement.getHomeSlot(partition) == topology.getLocalWorker()) {
@@ -65,16 +70,16 @@ public final class SliceStore<M> {
         peersByPartition.put(partition, placement.getHomeSlot(partition));
       }
     }
-    addHomePartitions();
   }
 
   /**
-   * Copies the assigned partitions that this worker lacks to its disk, its own first. {@code
-   * onLocal} runs after each.
+   * Copies the partitions that the current placement assigns to this worker, and that it lacks, to
+   * its disk, its own first. {@code onLocal} runs after each.
    */
   public void fetchPartitions(StageBlocks blocks, Runnable onLocal) {
+    updatePeers();
     peersByPartition.keySet().stream()
-        .filter(partition -> !loader.isLocal(partition))
+        .filter(partition -> !loader.isLocal(partition) && !incomingPartitions.get(partition))
         .sorted(
             Comparator.comparing(partition ->
                 topology.getPlacement().getOwner(partition) != topology.getLocalWorker()))
