@@ -92,6 +92,8 @@ public final class InProcessCluster implements AutoCloseable {
     long memoryBytes =
         (long) (NodeMain.JOB_MEMORY_FRACTION * Runtime.getRuntime().maxMemory())
             / settings.getWorkerCount();
+    var guard = MemoryGuard.start(Runtime.getRuntime().maxMemory());
+    nodes.add(guard);
     runForEachWorker(index -> {
       String id = "worker-" + index;
       nodes.add(
@@ -110,7 +112,8 @@ public final class InProcessCluster implements AutoCloseable {
                   settings.getList("allowed-root"),
                   /* isEphemeral= */ false),
               () -> {},
-              () -> {}));
+              () -> {},
+              guard::requestRelease));
     });
     client = coordinator.createClient();
     client.waitForWorkers(settings.getWorkerCount(), START_TIMEOUT);

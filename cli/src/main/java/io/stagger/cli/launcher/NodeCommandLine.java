@@ -16,6 +16,8 @@ final class NodeCommandLine {
   /** Below this, a worker's JVM is tuned for footprint instead of speed. */
   private static final long SMALL_WORKER_BYTES = 512 * MIB;
 
+  private static final long LOADED_JVM_BYTES = 256 * MIB;
+
   /** Above this, workers run at low priority, so that coordinators get the CPU to keep a leader. */
   private static final int MAX_WORKERS_PER_CORE = 8;
 
@@ -91,9 +93,13 @@ final class NodeCommandLine {
         List.of(
             toOptionFileArgument("worker.options"),
             "-D" + NodeMain.MEMORY_PROPERTY + "=" + settings.getWorkerMemoryBytes() / MIB + "m",
-            "-Xmx" + dataBytes / MIB + "m",
-            "-XX:ActiveProcessorCount=" + threadCount,
-            threadCount == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC"));
+            "-Xmx" + computeMaxHeapBytes(dataBytes) / MIB + "m",
+            "-XX:ActiveProcessorCount=" + threadCount));
+    if (threadCount == 1 || dataBytes < SMALL_WORKER_BYTES) {
+      command.add("-XX:+UseSerialGC");
+    } else {
+      command.addAll(List.of("-XX:+UseG1GC", toOptionFileArgument("multi-thread-worker.options")));
+    }
     if (threadCount == 1) {
       command.add(toOptionFileArgument("one-thread-worker.options"));
       command.add(
@@ -115,8 +121,8 @@ final class NodeCommandLine {
     } else {
       // The first access to a page costs more than the collections that a larger young generation
       // saves.
-      long youngMib = Math.min(dataBytes / 8 / MIB, 64L * Math.max(2, threadCount));
-      long initialMib = Math.min(dataBytes / 2 / MIB, 768L * threadCount);
+      long youngMib = Math.min(dataBytes / 8 / MIB, 128L * threadCount);
+      long initialMib = Math.min(dataBytes / 3 / MIB, 768L * threadCount);
       command.addAll(List.of("-Xms" + initialMib + "m", "-Xmn" + youngMib + "m"));
 
       command.add("-XX:+UseTransparentHugePages");
@@ -126,6 +132,16 @@ final class NodeCommandLine {
               : "";
       environment.putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1" + poolTunables);
     }
+  }
+
+  /**
+   * Leaves room for what a JVM adds under load: compiled code, the compilers' arenas, network
+   * buffers, and the collector's tables, which take about 3% of the heap.
+   */
+  private static long computeMaxHeapBytes(long dataBytes) {
+    return dataBytes < SMALL_WORKER_BYTES
+        ? dataBytes
+        : dataBytes - Math.min(dataBytes / 8, LOADED_JVM_BYTES + dataBytes / 32);
   }
 
   private static String toOptionFileArgument(String name) {

@@ -130,7 +130,9 @@ public final class NodeMain {
     FatalErrors.installHandler(
         cause -> cause instanceof OutOfMemoryError || cause instanceof InternalError);
 
-    try (var server = WorkerServer.start(config, warmUp::cancel, node::markRemoved)) {
+    try (var guard = MemoryGuard.start(settings.getWorkerMemoryBytes());
+        var server =
+            WorkerServer.start(config, warmUp::cancel, node::markRemoved, guard::requestRelease)) {
       StopSignal.installHandler(server, config.isEphemeral());
       server.watchDisk(DiskProbe.createForWorker(config.dataDirectory()));
       if (settings.isWarmUpEnabled()) {

@@ -1,12 +1,6 @@
 package io.stagger.cli.warmup;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
-import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -20,7 +14,6 @@ public final class ResidentMemory {
   /** A collection pauses the worker while it touches the pages to which it promotes live chunks. */
   private static final int ALLOCATIONS_PER_LIVE_CHUNK = 8;
 
-  private static final Duration TRIM_INTERVAL = Duration.ofMillis(500);
   private static final long MAX_POOL_BYTES_PER_THREAD = 512 << 20;
 
   private ResidentMemory() {}
@@ -44,31 +37,6 @@ public final class ResidentMemory {
       for (long size = 0; size < poolBytes && !isCancelled.getAsBoolean(); size += CHUNK_BYTES) {
         arena.allocate(CHUNK_BYTES);
       }
-    }
-  }
-
-  /**
-   * Returns the pool's free pages to the system whenever the heap nears its limit, which leaves no
-   * room for them. Runs until the process ends, and only with glibc.
-   */
-  static void trimPoolUnderPressure(long poolBytes) {
-    Linker linker = Linker.nativeLinker();
-    MemorySegment symbol = linker.defaultLookup().find("malloc_trim").orElse(null);
-    if (symbol == null) {
-      return;
-    }
-    MethodHandle trim =
-        linker.downcallHandle(symbol, FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG));
-    Runtime runtime = Runtime.getRuntime();
-    try {
-      while (true) {
-        Thread.sleep(TRIM_INTERVAL);
-        if (runtime.totalMemory() + 2 * poolBytes > runtime.maxMemory()) {
-          trim.invokeExact(0L);
-        }
-      }
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot trim the native pool", e);
     }
   }
 

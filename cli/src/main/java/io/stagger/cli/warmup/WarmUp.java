@@ -71,7 +71,6 @@ public final class WarmUp {
 
   /** Starts a worker's warm-up in the background. The worker must {@link #cancel} it. */
   public void startOnWorker(long poolBytes) {
-    startAfterDelay(() -> ResidentMemory.trimPoolUnderPressure(poolBytes));
     startAfterDelay(() -> {
       // Real connections resolve names on virtual threads; the private cluster has no names.
       Thread.startVirtualThread(new FutureTask<>(() -> InetAddress.getAllByName("localhost")));

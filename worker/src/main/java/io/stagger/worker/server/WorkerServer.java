@@ -32,7 +32,7 @@ public final class WorkerServer implements AutoCloseable {
   private record ProcessHooks(
       Runnable onAssignment,
       Runnable onRemoval,
-      Runnable collectGarbage,
+      Runnable releaseMemory,
       Consumer<WorkerNode> beforeStart) {}
 
   private final FileDisk disk;
@@ -50,13 +50,14 @@ public final class WorkerServer implements AutoCloseable {
    *
    * @param onAssignment runs on the event loop before each stage
    * @param onRemoval runs before the process halts, if an operator has removed this worker
+   * @param releaseMemory frees unreachable native blocks and mappings, without blocking
    */
-  public static WorkerServer start(WorkerConfig config, Runnable onAssignment, Runnable onRemoval)
+  public static WorkerServer start(
+      WorkerConfig config, Runnable onAssignment, Runnable onRemoval, Runnable releaseMemory)
       throws IOException {
     var server =
         new WorkerServer(
             FileDisk.open(config.dataDirectory()), WorkerThreads.createDedicated(config));
-    server.threads.eventLoop().execute(new MemoryGuard(server.threads.eventLoop())::scheduleCheck);
     var haltFile = new HaltFile(config.dataDirectory());
     return bindAndStart(
         server,
@@ -64,7 +65,7 @@ public final class WorkerServer implements AutoCloseable {
         new ProcessHooks(
             onAssignment,
             onRemoval,
-            System::gc,
+            releaseMemory,
             node -> {
               node.setPreviousHalt(haltFile.getPreviousReport());
               haltFile.writeOnHeapExhaustion(node::getEncodedHaltReport);
@@ -157,7 +158,7 @@ public final class WorkerServer implements AutoCloseable {
                 config.allowedRoots(),
                 List.of(config.credentialsDirectory(), config.dataDirectory())),
             random,
-            hooks.collectGarbage());
+            hooks.releaseMemory());
     List<Peer> coordinators =
         config.coordinators().stream()
             .map(address ->
