@@ -7,6 +7,7 @@ import io.stagger.api.exact.ParallelLoop;
 import io.stagger.api.exact.RowTable;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -61,14 +62,17 @@ record CentroidUpdate(Centroids centroids, boolean hasChanges, double shift) {
   private static void applyShard(
       ByteBuffer update, float[] values, int dimensionCount, double[] squaredShifts) {
     int wordCount = update.remaining() / Integer.BYTES;
-    int[] words = new int[wordCount + 2];
-    update.asIntBuffer().get(words, 0, wordCount);
+    int maxRowWordCount =
+        HEADER_WORD_COUNT + RowDifference.getMaxBytes(dimensionCount) / Integer.BYTES;
+    int[] words = new int[maxRowWordCount + 2];
+    IntBuffer source = update.asIntBuffer();
     for (int index = 0; index < wordCount; ) {
-      int cluster = words[index];
+      source.get(index, words, 0, Math.min(maxRowWordCount, wordCount - index));
+      int cluster = words[0];
       squaredShifts[cluster] = update.getDouble(update.position() + (index + 1) * Integer.BYTES);
-      index =
+      index +=
           RowDifference.decodeRow(
-              words, index + HEADER_WORD_COUNT, values, cluster * dimensionCount, dimensionCount);
+              words, HEADER_WORD_COUNT, values, cluster * dimensionCount, dimensionCount);
     }
   }
 

@@ -73,6 +73,12 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
     return context.shape.transfersBounds();
   }
 
+  /** With a small model, a renewal would mostly load panels and test bounds a second time. */
+  @Override
+  public boolean preparesNextMap() {
+    return context.settings.pruning() && context.shape.transfersBounds();
+  }
+
   @Override
   public long estimateModelMemoryBytes() {
     return MemoryEstimate.computeModelBytes(context.shape, context.clusterFormat);

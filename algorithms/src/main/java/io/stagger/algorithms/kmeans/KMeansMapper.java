@@ -75,6 +75,13 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
     }
   }
 
+  @Override
+  public void prepareNextMap(KMeansModel model) {
+    if (model instanceof KMeansModel.Lloyd lloyd && choosePruning(lloyd) == Pruning.SORTED) {
+      search.renewExpiringBounds(lloyd.computeId(), lloyd.centroids());
+    }
+  }
+
   private void mapLloyd(KMeansModel.Lloyd model) {
     seedSampler = null;
     isLastRound = model.isLastRound();

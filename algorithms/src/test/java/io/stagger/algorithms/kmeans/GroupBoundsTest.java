@@ -83,10 +83,11 @@ class GroupBoundsTest {
       if (random.nextInt(5) > 0) {
         workers.get(owner ^ 1).observeModel(round, model);
       }
-      search.updateLabels(
-          round,
-          KMeansFixture.createCentroids(model),
-          round < 2 ? Pruning.PRESORTED : Pruning.SORTED);
+      var centroids = KMeansFixture.createCentroids(model);
+      search.updateLabels(round, centroids, round < 2 ? Pruning.PRESORTED : Pruning.SORTED);
+      if (round % 3 > 0) {
+        search.renewExpiringBounds(round, centroids);
+      }
 
       assertThat(search.getLabels()).isEqualTo(computeExpectedLabels(points, model));
       model = moveCentroids(model, points, random);
@@ -109,6 +110,30 @@ class GroupBoundsTest {
 
     assertThat(share).isLessThan(0.2);
     assertThat(stolen.getLabels()).isEqualTo(computeExpectedLabels(points, moved));
+  }
+
+  @Test
+  void renewedBoundsSpareProductsInTheNextSearch() {
+    assertThat(measureSharesOfDriftingModels(true))
+        .isLessThan(0.8 * measureSharesOfDriftingModels(false));
+  }
+
+  private static double measureSharesOfDriftingModels(boolean renewsBounds) {
+    Random random = new Random(6);
+    float[][] points = sampleRows(Distribution.GAUSSIAN, 64, 50, random);
+    float[][] model = sampleRows(Distribution.GAUSSIAN, 4000, 50, random);
+    PartitionSearch search = searchUntilSorted(new Worker(points, model, false), points, model);
+    double shareSum = 0;
+    for (int round = 1; round < 12; round++) {
+      model = addNoise(model, 0.02, random);
+      var centroids = KMeansFixture.createCentroids(model);
+      shareSum += search.updateLabels(round, centroids, Pruning.SORTED);
+      assertThat(search.getLabels()).isEqualTo(computeExpectedLabels(points, model));
+      if (renewsBounds) {
+        search.renewExpiringBounds(round, centroids);
+      }
+    }
+    return shareSum;
   }
 
   @Test

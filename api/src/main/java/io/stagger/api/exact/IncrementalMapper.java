@@ -52,6 +52,11 @@ public final class IncrementalMapper<M> {
     changes.addAll(sums, 1);
   }
 
+  /** {@code model} must be that of the last call of {@link #addChanges}. */
+  public void prepareNextMap(M model) {
+    mapper.prepareNextMap(model);
+  }
+
   /** Makes the next call of {@link #addChanges} add absolute sums. */
   public void clearCombinedSums() {
     if (mapper.hasCache() && !mapper.clearCombinedSums()) {

@@ -54,6 +54,15 @@ public interface PartitionMapper<M> {
   }
 
   /**
+   * Improves the cache for the next {@link #map}, while the worker waits for the next model. The
+   * runtime may skip this call. It calls it at most once after {@link #combine} in an iteration,
+   * and only if {@link ShardedRoundJob#preparesNextMap} is true.
+   *
+   * @param model that of the last map
+   */
+  default void prepareNextMap(M model) {}
+
+  /**
    * Sets the combined sums to zero and keeps the cache, so that the next {@link #combine} adds
    * absolute sums. The runtime needs those when every copy of a total is lost.
    *

@@ -3,6 +3,7 @@ package io.stagger.api.exact;
 import java.util.Arrays;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,17 @@ public final class RowTable {
   private volatile AtomicReferenceArray<long @Nullable []> cachedRows =
       new AtomicReferenceArray<>(0);
 
+  private final IntFunction<long[]> rowAllocator;
+
+  public RowTable() {
+    this(long[]::new);
+  }
+
+  /** {@code rowAllocator} returns an unshared row of zeros of a given length, on any thread. */
+  public RowTable(IntFunction<long[]> rowAllocator) {
+    this.rowAllocator = rowAllocator;
+  }
+
   /** Adds {@code values} times {@code sign} (1 or -1) to the row {@code key}, or creates it. */
   public void addRow(long key, long[] values, int sign) {
     long[] row = getOrCreateRow(key, values.length);
@@ -43,7 +55,7 @@ public final class RowTable {
     if (row != null) {
       return row;
     }
-    row = rows.computeIfAbsent(key, _ -> new long[length]);
+    row = rows.computeIfAbsent(key, _ -> rowAllocator.apply(length));
     if (isCached) {
       cache.setRelease((int) key, row);
     } else if (key >= 0 && key < CACHED_KEYS_PER_ROW * rows.mappingCount()) {

@@ -35,6 +35,11 @@ public interface ShardedRoundJob<M> extends ExactRoundJob<M> {
     return true;
   }
 
+  /** Returns whether idle threads should call {@link PartitionMapper#prepareNextMap}. */
+  default boolean preparesNextMap() {
+    return false;
+  }
+
   /**
    * Returns the update of one shard, which names the keys that it concerns.
    *

@@ -2,7 +2,6 @@ package io.stagger.worker.exact;
 
 import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.ParallelLoop;
-import io.stagger.api.exact.RowTable;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.exact.map.SliceBatch;
 import io.stagger.worker.exact.proto.Annotations;
@@ -10,6 +9,7 @@ import io.stagger.worker.exact.proto.RoleHints;
 import io.stagger.worker.exact.reduce.AllReduce;
 import io.stagger.worker.exact.reduce.Fanout;
 import io.stagger.worker.exact.reduce.PartialSums;
+import io.stagger.worker.exact.state.RowPool;
 import io.stagger.worker.runtime.Checkpointer;
 import io.stagger.worker.runtime.RetainedPart;
 import io.stagger.worker.runtime.TaskExecutor;
@@ -49,13 +49,13 @@ final class BatchPublisher {
   private final AllReduce<?> allReduce;
   private final Fanout fanout;
   private final ParallelLoop parallelLoop;
+  private final RowPool rowPool;
   private final Listener listener;
   private List<EncodedBatch> batches = new ArrayList<>();
 
   /** The owned batches are encoded in order, because a reducer takes the last one as the end. */
   private Queue<SliceBatch> unencodedBatches = new ArrayDeque<>();
 
-  private RowTable spareTable = new RowTable();
   private int round;
   private Phase phase = Phase.INITIALIZATION;
 
@@ -72,6 +72,7 @@ final class BatchPublisher {
       AllReduce<?> allReduce,
       Fanout fanout,
       ParallelLoop parallelLoop,
+      RowPool rowPool,
       Listener listener) {
     this.loop = loop;
     this.executor = executor;
@@ -79,21 +80,17 @@ final class BatchPublisher {
     this.allReduce = allReduce;
     this.fanout = fanout;
     this.parallelLoop = parallelLoop;
+    this.rowPool = rowPool;
     this.listener = listener;
   }
 
-  /** Returns a table of zeros, whose rows an earlier iteration may have allocated. */
-  RowTable startRound(int round, Phase phase) {
+  void startRound(int round, Phase phase) {
     this.round = round;
     this.phase = phase;
     batchGeneration++;
     blockGeneration++;
     batches = new ArrayList<>();
     unencodedBatches = new ArrayDeque<>();
-    // A key's row length is constant only among the iterations.
-    RowTable table = phase == Phase.ITERATION ? spareTable : new RowTable();
-    spareTable = new RowTable();
-    return table;
   }
 
   void publishBatch(SliceBatch batch) {
@@ -107,8 +104,7 @@ final class BatchPublisher {
 
   private void encodeBatch(SliceBatch batch) {
     int generation = batchGeneration;
-    // The rows of an initialization round have other keys and lengths than later ones.
-    boolean isReusable =
+    boolean isFirstAfterMaps =
         phase == Phase.ITERATION
             && !batch.isBackup()
             && !batch.isStreamed()
@@ -117,13 +113,12 @@ final class BatchPublisher {
     executor.submitTask(
         Priority.URGENT,
         "encode sums",
-        () -> fanout.drainShards(batch.getSums(), parallelLoop),
+        () -> fanout.drainShards(batch.getSums(), parallelLoop, rowPool::releaseRow),
         shards -> {
           if (generation == batchGeneration) {
             onEncoded(batch, shards);
           }
-          if (isReusable) {
-            spareTable = batch.getSums();
+          if (isFirstAfterMaps) {
             // This runs after the transport has written the shards.
             loop.execute(() -> listener.onFirstBatchSent(loop.nanoTime() - startNanos));
           }

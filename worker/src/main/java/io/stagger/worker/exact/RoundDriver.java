@@ -11,6 +11,7 @@ import io.stagger.worker.exact.commit.CheckpointCommitter;
 import io.stagger.worker.exact.commit.ModelWriter;
 import io.stagger.worker.exact.commit.PartWriter;
 import io.stagger.worker.exact.commit.ResultCommitter;
+import io.stagger.worker.exact.map.MapPreparer;
 import io.stagger.worker.exact.map.SliceBatch;
 import io.stagger.worker.exact.map.SliceLayout;
 import io.stagger.worker.exact.map.SliceScheduler;
@@ -23,6 +24,7 @@ import io.stagger.worker.exact.reduce.AllReduce;
 import io.stagger.worker.exact.reduce.ReduceRouter;
 import io.stagger.worker.exact.state.ModelSequence;
 import io.stagger.worker.exact.state.RoundState;
+import io.stagger.worker.exact.state.RowPool;
 import io.stagger.worker.exact.state.ShardUpdates.ShardUpdate;
 import io.stagger.worker.exact.state.ThreadedLoop;
 import io.stagger.worker.pointimport.PointLayout;
@@ -64,6 +66,7 @@ final class RoundDriver<M>
   private final SliceStore<M> store;
   private final SliceScheduler<M> scheduler;
   private final SliceWorkload<M> workload;
+  private final MapPreparer<M> preparer;
   private final WorkStealer stealer;
   private final Departure departure;
   private final QueueDelayEstimate queueDelay;
@@ -122,6 +125,7 @@ final class RoundDriver<M>
             block -> block);
     store = new SliceStore<>(topology, ownership, layout, loader, points);
     IntPredicate needsBackups = reassigns ? detector::isSuspected : _ -> false;
+    RowPool rowPool = new RowPool();
     scheduler =
         new SliceScheduler<>(
             loop::nanoTime,
@@ -130,11 +134,13 @@ final class RoundDriver<M>
             executor,
             context,
             store,
+            rowPool,
             needsBackups,
             firstState,
             this);
     workload =
         new SliceWorkload<>(loop, ownership, executor, context, store, scheduler, this::onProgress);
+    preparer = new MapPreparer<>(ownership, executor, store, scheduler, this::onProgress);
     stealer = new WorkStealer(loop, topology, messenger, detector, ownership, workload);
     queueDelay = new QueueDelayEstimate(job.estimateSumBytes() > ReduceRouter.TARGET_SHARD_BYTES);
     departure = new Departure(topology, detector, context);
@@ -154,6 +160,7 @@ final class RoundDriver<M>
             allReduce,
             router.getGroupFanout(),
             new ThreadedLoop(executor.getThreadCount()),
+            rowPool,
             this);
     partWriter =
         new PartWriter<>(job, topology, models, executor, services.checkpointer(), channel);
@@ -253,6 +260,9 @@ final class RoundDriver<M>
     }
     if (scheduler.isWaiting() && !stealer.isExpectingGrant()) {
       scheduler.sealBatchIfWaiting();
+    }
+    if (!models.hasNextState()) {
+      preparer.startTasks();
     }
   }
 
@@ -373,7 +383,9 @@ final class RoundDriver<M>
     hasReportedLoad = false;
     router.startRound(next.roleHints());
     allReduce.startRound(next);
-    scheduler.startRound(next, publisher.startRound(next.round(), next.getPhase()));
+    publisher.startRound(next.round(), next.getPhase());
+    scheduler.startRound(next);
+    preparer.startRound();
     workload.startRound();
     stealer.startRound(next.round());
     onProgress();

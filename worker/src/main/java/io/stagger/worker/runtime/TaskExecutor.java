@@ -36,6 +36,10 @@ public final class TaskExecutor {
     return threads.getThreadCount();
   }
 
+  public int countFreeThreads() {
+    return Math.max(0, getThreadCount() - submittedCount);
+  }
+
   public boolean hasFreeThread() {
     return submittedCount < getThreadCount();
   }

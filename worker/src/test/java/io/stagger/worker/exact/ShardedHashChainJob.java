@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link HashChainJob} on the sharded contract. Its model has parts that check their order. */
 final class ShardedHashChainJob implements ShardedRoundJob<Model> {
@@ -37,6 +38,9 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
   /** The unused bytes at the start of each update. */
   int updatePaddingBytes;
 
+  /** The calls of {@link PartitionMapper#prepareNextMap}. */
+  int preparationCount;
+
   private final HashChainJob job;
   private final long sumBytes;
   private final int partCount;
@@ -50,6 +54,11 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
   @Override
   public long estimateSumBytes() {
     return sumBytes;
+  }
+
+  @Override
+  public boolean preparesNextMap() {
+    return true;
   }
 
   @Override
@@ -136,6 +145,7 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
     private final PointPartition points;
     private PartitionMapper<Model> delegate;
     private boolean hasNewMap;
+    private @Nullable Model unpreparedModel;
 
     Mapper(PointPartition points) {
       this.points = points;
@@ -145,6 +155,7 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
     @Override
     public void map(Model model) {
       hasNewMap = true;
+      unpreparedModel = model;
       delegate.map(model);
     }
 
@@ -155,6 +166,14 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
         hasNewMap = false;
         target.getOrCreateRow(FIRST_PADDING_KEY + points.firstRow(), paddingLength)[0]++;
       }
+    }
+
+    @Override
+    public void prepareNextMap(Model model) {
+      assertThat(model).isEqualTo(unpreparedModel);
+      assertThat(job.getStatus(model).phase()).isEqualTo(ModelStatus.Phase.ITERATION);
+      unpreparedModel = null;
+      preparationCount++;
     }
 
     @Override

@@ -39,6 +39,32 @@ class ShardedReduceTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1,false", "4,true"})
+  void spareThreadsPrepareMapsWithoutRebuildsWhileSlicesMove(int threadCount, boolean isPrepared) {
+    ExactScenario scenario = createScenario(new StageHarness(5, 8, threadCount, 1), 8, 32);
+    ShardedHashChainJob job = scenario.useShardedJob(LARGE_SUM_BYTES, 1);
+    scenario.startAttempt();
+    scenario.runUntilRound(4);
+    scenario.harness.getProcess(3).setSlowdown(3);
+    scenario.finishAndVerify();
+
+    assertThat(job.preparationCount > 0).isEqualTo(isPrepared);
+    assertThat(scenario.taskCounts).containsKey("restore").doesNotContainKey("rebuild");
+  }
+
+  @Test
+  void preparedMapsSurviveTheLossOfAWorker() {
+    ExactScenario scenario = createScenario(new StageHarness(6, 8, 4, 1), 8, 32);
+    ShardedHashChainJob job = scenario.useShardedJob(LARGE_SUM_BYTES, 1);
+    scenario.startAttempt();
+    scenario.runUntilRound(5);
+    scenario.harness.killWorker(2);
+    scenario.finishAndVerify();
+
+    assertThat(job.preparationCount).isPositive();
+  }
+
+  @ParameterizedTest
   @CsvSource({"true", "false"})
   void substituteContinuesFromTheReplicaOfTheTotals(boolean isCrash) {
     ExactScenario scenario = createScenario(new StageHarness(2, 16), 16, 16);

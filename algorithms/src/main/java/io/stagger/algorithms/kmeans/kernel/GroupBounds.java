@@ -39,6 +39,9 @@ public final class GroupBounds {
   /** The level, then the slot. Padded to whole vectors of any CPU. */
   final short[] entries;
 
+  /** For each vector of centroids, a bit for each that the last search has multiplied. */
+  final short[] renewedMasks;
+
   final long[] modelIds = new long[SLOT_COUNT];
 
   /** Those of all rows for slot 0, then for slot 1, and so on. */
@@ -53,6 +56,7 @@ public final class GroupBounds {
   /** Creates bounds that all fail. {@code typicalScore} sets the range of the levels. */
   public GroupBounds(int centroidCount, int rowCount, float typicalScore) {
     entries = new short[getPaddedCount(centroidCount)];
+    renewedMasks = new short[entries.length / VectorShapes.LANES];
     references = new float[SLOT_COUNT * rowCount];
     Arrays.fill(modelIds, NetDrifts.NO_MODEL);
     baseBits =
@@ -89,6 +93,16 @@ public final class GroupBounds {
         .get(references);
     source.position(source.position() + references.length * Float.BYTES);
     Arrays.setAll(modelIds, _ -> source.getLong());
+  }
+
+  /** Returns the slot of {@code modelId}, or {@link #NO_SLOT}. */
+  int findSlot(long modelId) {
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      if (modelIds[slot] == modelId) {
+        return slot;
+      }
+    }
+    return NO_SLOT;
   }
 
   /** Returns a slot whose model is unknown, or else the oldest. */

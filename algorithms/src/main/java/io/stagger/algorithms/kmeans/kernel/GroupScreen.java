@@ -6,6 +6,7 @@ import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntFunction;
 
 /**
  * Screens the centroids for a <em>group</em> of panels. They share their bounds, and each batch of
@@ -31,6 +32,7 @@ public final class GroupScreen {
 
   private int labelCount;
   private boolean usesPrefixes;
+  private boolean findsCandidates;
   private int survivorCount;
   private Panel[] panels = new Panel[0];
 
@@ -55,6 +57,7 @@ public final class GroupScreen {
     panels = group;
     maxNorm = 0;
     usesPrefixes = false;
+    findsCandidates = true;
     survivorCount = 0;
     multiplier.prepareThread();
     for (int index = 0; index < group.length; index++) {
@@ -166,8 +169,12 @@ public final class GroupScreen {
     int count = findFailures(centroids, netDrifts, bounds, slot);
     screenSelected(centroids, 0, Math.ceilDiv(centroids.capacity, LANES), count);
     VectorBounds.storeGaps(rows, bounds, slot, count);
+    for (int vector = 0; vector < Math.ceilDiv(centroids.capacity, LANES); vector++) {
+      bounds.renewedMasks[vector] = (short) rows.failureMasks[vector];
+    }
     for (int index = 0; index < labelCount; index++) {
       bounds.entries[labels[index]] = 0;
+      bounds.renewedMasks[labels[index] / LANES] |= (short) (1 << (labels[index] % LANES));
     }
     // Lower thresholds keep every bound valid.
     computeDistanceLimits(centroids, -1, bounds.references, slot * panels.length * WIDTH);
@@ -175,10 +182,38 @@ public final class GroupScreen {
     return labelCount + count;
   }
 
-  private int findFailures(
-      EncodedCentroids centroids, NetDrifts netDrifts, GroupBounds bounds, int rebasedSlot) {
+  /**
+   * Renews the bounds that will probably fail in the next model, unless {@link #screenFailures} has
+   * just done so in this one. Finds no candidates. Returns the number of centroids that it
+   * multiplied.
+   */
+  public int renewExpiringBounds(
+      EncodedCentroids centroids, NetDrifts netDrifts, GroupBounds bounds) {
+    int slot = bounds.findSlot(netDrifts.getModelId());
+    if (slot == GroupBounds.NO_SLOT) {
+      return 0;
+    }
     int rowCount = panels.length * WIDTH;
-    computeDistanceLimits(centroids, 1, distanceLimits, 0);
+    System.arraycopy(bounds.references, slot * rowCount, distanceLimits, 0, rowCount);
+    // A gap from a threshold above the reference less |x|^2 is a valid level of this slot.
+    limitThresholds(centroids, distanceLimits);
+    loadSlots(netDrifts, bounds, netDrifts::forecastEntries);
+    int vectorCount = Math.ceilDiv(centroids.capacity, LANES);
+    VectorBounds.findFailures(this, bounds, GroupBounds.NO_SLOT, centroids.capacity);
+    int count = 0;
+    for (int vector = 0; vector < vectorCount; vector++) {
+      rows.failureMasks[vector] &= ~bounds.renewedMasks[vector];
+      count += Integer.bitCount(rows.failureMasks[vector]);
+    }
+    findsCandidates = false;
+    screenSelected(centroids, 0, vectorCount, count);
+    VectorBounds.storeGaps(rows, bounds, slot, count);
+    return count;
+  }
+
+  /** Sets the growth of each slot up to the {@link #distanceLimits}, and its drifts. */
+  private void loadSlots(NetDrifts netDrifts, GroupBounds bounds, IntFunction<int[]> entriesByAge) {
+    int rowCount = panels.length * WIDTH;
     for (int slot = 0; slot < GroupBounds.SLOT_COUNT; slot++) {
       int age = netDrifts.findAge(bounds.modelIds[slot]);
       growths[slot] =
@@ -186,8 +221,14 @@ public final class GroupScreen {
               ? Float.POSITIVE_INFINITY
               : VectorScores.computeMaxRise(
                   bounds.references, slot * rowCount, distanceLimits, rowCount);
-      drifts[slot] = netDrifts.getEntries(Math.max(0, age));
+      drifts[slot] = entriesByAge.apply(Math.max(0, age));
     }
+  }
+
+  private int findFailures(
+      EncodedCentroids centroids, NetDrifts netDrifts, GroupBounds bounds, int rebasedSlot) {
+    computeDistanceLimits(centroids, 1, distanceLimits, 0);
+    loadSlots(netDrifts, bounds, netDrifts::getEntries);
     int count = VectorBounds.findFailures(this, bounds, rebasedSlot, centroids.capacity);
     for (int index = 0; index < labelCount; index++) {
       int vector = labels[index] / LANES;
@@ -255,7 +296,7 @@ public final class GroupScreen {
         centroids, rows, fromIndex, rowCount, batch.buffer, rows.productAddress);
     long negativeRows =
         VectorGaps.computeGaps(batch, panel, fromIndex, rowCount, gapPanelIndex, gapPanelCount);
-    if (negativeRows != 0) {
+    if (negativeRows != 0 && findsCandidates) {
       batch.reserveCandidates();
       VectorScores.addCandidates(batch, panel, centroids, fromIndex, negativeRows);
     }

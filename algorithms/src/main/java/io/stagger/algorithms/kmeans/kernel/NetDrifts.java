@@ -1,7 +1,9 @@
 package io.stagger.algorithms.kmeans.kernel;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * How far each centroid of a model is from its position in each of the last few models. A centroid
@@ -23,6 +25,9 @@ public final class NetDrifts {
   private static final float SPARE_MARGIN = 0x1p-20f;
   private static final int LOW_HALF = 0xffff;
 
+  /** The next model is expected to add this share of a centroid's last step to its drifts. */
+  private static final float FORECAST_STEP_SHARE = 0.75f;
+
   private final long modelId;
   private final DistanceEstimator estimator;
   private final float[] origin;
@@ -39,6 +44,8 @@ public final class NetDrifts {
    * upper bound on the <em>drift</em>, which is twice the distance. Age 0 is this model.
    */
   private final int[][] entries;
+
+  private final Map<Integer, int[]> forecasts = new HashMap<>();
 
   /** The movement from the model {@code startId}, whose squared norms it has, to the next. */
   private record Step(
@@ -112,6 +119,27 @@ public final class NetDrifts {
 
   int[] getEntries(int age) {
     return entries[age];
+  }
+
+  /**
+   * Returns a forecast of the entries in the next model, for the model that now has {@code age}. It
+   * only chooses the bounds to renew early, so it may be wrong.
+   */
+  synchronized int[] forecastEntries(int age) {
+    return forecasts.computeIfAbsent(age, this::addForecastStep);
+  }
+
+  private int[] addForecastStep(int age) {
+    int[] lastSteps = entries[Math.min(1, entries.length - 1)];
+    int[] forecast = entries[age].clone();
+    for (int centroid = 0; centroid < forecast.length; centroid++) {
+      float drift =
+          Float.intBitsToFloat(forecast[centroid] << Short.SIZE)
+              + FORECAST_STEP_SHARE * Float.intBitsToFloat(lastSteps[centroid] << Short.SIZE);
+      forecast[centroid] =
+          (forecast[centroid] & ~LOW_HALF) | (Float.floatToRawIntBits(drift) >>> Short.SIZE);
+    }
+    return forecast;
   }
 
   private void computeCentroid(float[] values, float[] previousValues, int centroid, float[] sum) {

@@ -5,19 +5,27 @@ import static io.stagger.algorithms.kmeans.kernel.VectorShapes.FLOATS;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.HAS_FMA;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 
+import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 
 /** The loops of a {@link Projection}, on columns in the layout of {@link PanelEncoder}. */
 final class VectorProjection {
-  private static final int TILE_ROW_COUNT = 4;
+  static final int TILE_ROW_COUNT = 4;
+
+  /** These dimensions of all columns stay in the L1 cache. */
+  private static final int BLOCK_DIMENSION_COUNT = 128;
 
   private VectorProjection() {}
 
   /** Multiplies the row-major {@code matrix} by each column of {@code source}. */
   static void projectColumns(float[] source, int dimensionCount, float[] matrix, float[] target) {
-    for (int column = 0; column < WIDTH; column += 2 * LANES) {
-      for (int row = 0; row < matrix.length / dimensionCount; row += TILE_ROW_COUNT) {
-        projectTile(source, dimensionCount, matrix, row, column, target);
+    int rowCount = matrix.length / dimensionCount;
+    Arrays.fill(target, 0, rowCount * WIDTH, 0);
+    for (int first = 0; first < dimensionCount; first += BLOCK_DIMENSION_COUNT) {
+      for (int column = 0; column < WIDTH; column += 2 * LANES) {
+        for (int row = 0; row < rowCount; row += TILE_ROW_COUNT) {
+          projectTile(source, dimensionCount, first, matrix, row, column, target);
+        }
       }
     }
   }
@@ -33,9 +41,18 @@ final class VectorProjection {
     }
   }
 
-  /** Four rows by two vectors. Unrolled, since a vector is boxed if it crosses a call. */
+  /**
+   * Adds one block of dimensions to four rows by two vectors. Unrolled, since a vector is boxed if
+   * it crosses a call.
+   */
   private static void projectTile(
-      float[] source, int dimensionCount, float[] matrix, int row, int column, float[] target) {
+      float[] source,
+      int dimensionCount,
+      int firstDimension,
+      float[] matrix,
+      int row,
+      int column,
+      float[] target) {
     FloatVector zero = FloatVector.zero(FLOATS);
     FloatVector left0 = zero;
     FloatVector right0 = zero;
@@ -46,7 +63,8 @@ final class VectorProjection {
     FloatVector left3 = zero;
     FloatVector right3 = zero;
     int offset = row * dimensionCount;
-    for (int dimension = 0; dimension < dimensionCount; dimension++) {
+    int endDimension = Math.min(dimensionCount, firstDimension + BLOCK_DIMENSION_COUNT);
+    for (int dimension = firstDimension; dimension < endDimension; dimension++) {
       FloatVector left = FloatVector.fromArray(FLOATS, source, dimension * WIDTH + column);
       FloatVector right = FloatVector.fromArray(FLOATS, source, dimension * WIDTH + column + LANES);
       FloatVector value = FloatVector.broadcast(FLOATS, matrix[offset + dimension]);
@@ -63,13 +81,27 @@ final class VectorProjection {
       right3 = HAS_FMA ? value.fma(right, right3) : value.mul(right).add(right3);
     }
     int index = row * WIDTH + column;
-    zero.add(left0).intoArray(target, index);
-    zero.add(right0).intoArray(target, index + LANES);
-    zero.add(left1).intoArray(target, index + WIDTH);
-    zero.add(right1).intoArray(target, index + WIDTH + LANES);
-    zero.add(left2).intoArray(target, index + 2 * WIDTH);
-    zero.add(right2).intoArray(target, index + 2 * WIDTH + LANES);
-    zero.add(left3).intoArray(target, index + 3 * WIDTH);
-    zero.add(right3).intoArray(target, index + 3 * WIDTH + LANES);
+    FloatVector.fromArray(FLOATS, target, index).add(left0).intoArray(target, index);
+    FloatVector.fromArray(FLOATS, target, index + LANES)
+        .add(right0)
+        .intoArray(target, index + LANES);
+    FloatVector.fromArray(FLOATS, target, index + WIDTH)
+        .add(left1)
+        .intoArray(target, index + WIDTH);
+    FloatVector.fromArray(FLOATS, target, index + WIDTH + LANES)
+        .add(right1)
+        .intoArray(target, index + WIDTH + LANES);
+    FloatVector.fromArray(FLOATS, target, index + 2 * WIDTH)
+        .add(left2)
+        .intoArray(target, index + 2 * WIDTH);
+    FloatVector.fromArray(FLOATS, target, index + 2 * WIDTH + LANES)
+        .add(right2)
+        .intoArray(target, index + 2 * WIDTH + LANES);
+    FloatVector.fromArray(FLOATS, target, index + 3 * WIDTH)
+        .add(left3)
+        .intoArray(target, index + 3 * WIDTH);
+    FloatVector.fromArray(FLOATS, target, index + 3 * WIDTH + LANES)
+        .add(right3)
+        .intoArray(target, index + 3 * WIDTH + LANES);
   }
 }

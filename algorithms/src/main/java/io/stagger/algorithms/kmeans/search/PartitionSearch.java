@@ -131,6 +131,29 @@ public final class PartitionSearch {
     return (double) pass.scoreCount / order.length / centroids.getCount();
   }
 
+  /**
+   * Renews the bounds that the next model will probably break, so that its search has less to
+   * multiply. The arguments must be those of the last search. Returns the share of all scores that
+   * it computed.
+   */
+  public double renewExpiringBounds(long modelId, Centroids centroids) {
+    @Nullable GroupBounds[] bounds = cachedBounds.get();
+    // Encoding the panels would cost more than the renewal saves.
+    if (bounds == null || cachedPanels.get() == null) {
+      return 0;
+    }
+    CentroidIndex index = context.acquireIndex(modelId, centroids, true, rows);
+    SearchScratch scratch = context.acquireScratch(rows);
+    Pass pass = new Pass(index, scratch);
+    pass.findPanels();
+    for (int group = 0; group < groupCount; group++) {
+      pass.renewGroup(group, bounds[group]);
+    }
+    context.releaseScratch(scratch);
+    context.releaseIndex(index);
+    return (double) pass.scoreCount / order.length / centroids.getCount();
+  }
+
   /** Returns the size of the row order and the bounds. */
   public long computeBoundBytes() {
     long byteCount = 1 + (long) order.length * Integer.BYTES;
@@ -298,11 +321,7 @@ public final class PartitionSearch {
 
     void searchGroup(int group) {
       Panel[] groupPanels = loadGroup(group);
-      boolean usesPrefixes =
-          projection != null && survivorCount <= MAX_SURVIVOR_SHARE * prefixCount;
-      if (projection != null && usesPrefixes) {
-        screen.loadPrefixes(projection);
-      }
+      boolean usesPrefixes = loadPrefixesIfUseful();
       int count = centroidCount;
       if (bounds == null) {
         screen.screenRange(encoding, 0, centroidCount);
@@ -316,13 +335,34 @@ public final class PartitionSearch {
         screen.screenLabels(encoding);
         count = screen.screenFailures(encoding, index.getDrifts(), groupBounds);
       }
-      prefixCount += usesPrefixes ? (long) count * groupPanels.length : 0;
-      survivorCount += screen.getSurvivorCount();
-      scoreCount += (long) count * getRowCount(group);
+      recordProducts(group, count, usesPrefixes);
       for (int panel = 0; panel < groupPanels.length; panel++) {
         chooseLabels(
             screen.getBatch(panel), groupPanels[panel], group * groupRowCount + panel * WIDTH);
       }
+    }
+
+    void renewGroup(int group, @Nullable GroupBounds groupBounds) {
+      loadGroup(group);
+      boolean usesPrefixes = loadPrefixesIfUseful();
+      if (groupBounds != null) {
+        int count = screen.renewExpiringBounds(encoding, index.getDrifts(), groupBounds);
+        recordProducts(group, count, usesPrefixes);
+      }
+    }
+
+    private boolean loadPrefixesIfUseful() {
+      if (projection == null || survivorCount > MAX_SURVIVOR_SHARE * prefixCount) {
+        return false;
+      }
+      screen.loadPrefixes(projection);
+      return true;
+    }
+
+    private void recordProducts(int group, int multipliedCount, boolean usesPrefixes) {
+      prefixCount += usesPrefixes ? (long) multipliedCount * (getRowCount(group) / WIDTH) : 0;
+      survivorCount += screen.getSurvivorCount();
+      scoreCount += (long) multipliedCount * getRowCount(group);
     }
 
     private void chooseLabels(ScoreBatch batch, Panel panel, int firstIndex) {

@@ -4,12 +4,14 @@ import static io.stagger.algorithms.kmeans.kernel.VectorDistance.addMultiple;
 import static io.stagger.algorithms.kmeans.kernel.VectorDistance.computeDotProduct;
 
 import io.stagger.algorithms.kmeans.centroids.Centroids;
+import io.stagger.algorithms.kmeans.kernel.MatrixProduct;
 import java.util.Arrays;
 import java.util.Optional;
 
 /** Approximates the leading principal axes of a sample of centroids, by subspace iteration. */
 final class PrincipalAxes {
-  private static final int MAX_SAMPLE_SIZE = 4096;
+  private static final int MAX_SAMPLE_SIZE = 16_384;
+  private static final int SAMPLES_PER_PRODUCT = 512;
   private static final int ITERATION_COUNT = 8;
 
   /** Prefixes that hold less of the variance exclude too few centroids. */
@@ -28,13 +30,11 @@ final class PrincipalAxes {
     double variance = 0;
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
       variance = 0;
+      float[][] products = new float[axisCount][origin.length];
+      MatrixProduct.addRowProducts(axes, covariance, products);
       for (int axis = 0; axis < axisCount; axis++) {
-        float[] product = new float[origin.length];
-        for (int dimension = 0; dimension < product.length; dimension++) {
-          product[dimension] = computeDotProduct(covariance[dimension], 0, 1, axes[axis]);
-        }
-        variance += computeDotProduct(product, 0, 1, axes[axis]);
-        axes[axis] = orthonormalize(product, axes, axis);
+        variance += computeDotProduct(products[axis], 0, 1, axes[axis]);
+        axes[axis] = orthonormalize(products[axis], axes, axis);
       }
     }
     return variance >= MIN_VARIANCE_SHARE ? Optional.of(axes) : Optional.empty();
@@ -43,20 +43,18 @@ final class PrincipalAxes {
   /** Uses directions, so that no outlier dominates and the trace is 1. */
   private static float[][] computeCovariance(Centroids centroids, float[] origin) {
     int sampleSize = Math.min(MAX_SAMPLE_SIZE, centroids.getCount());
-    float[][] columns = new float[origin.length][sampleSize];
-    for (int index = 0; index < sampleSize; index++) {
-      float[] direction = readDirection(centroids, origin, index, sampleSize);
-      for (int dimension = 0; dimension < origin.length; dimension++) {
-        columns[dimension][index] = direction[dimension];
-      }
-    }
+    float weight = (float) (1 / Math.sqrt(sampleSize));
     float[][] covariance = new float[origin.length][origin.length];
-    for (int row = 0; row < origin.length; row++) {
-      for (int column = 0; column <= row; column++) {
-        covariance[row][column] =
-            computeDotProduct(columns[row], 0, 1, columns[column]) / sampleSize;
-        covariance[column][row] = covariance[row][column];
+    for (int first = 0; first < sampleSize; first += SAMPLES_PER_PRODUCT) {
+      float[][] columns =
+          new float[origin.length][Math.min(SAMPLES_PER_PRODUCT, sampleSize - first)];
+      for (int index = 0; index < columns[0].length; index++) {
+        float[] direction = readDirection(centroids, origin, first + index, sampleSize);
+        for (int dimension = 0; dimension < origin.length; dimension++) {
+          columns[dimension][index] = weight * direction[dimension];
+        }
       }
+      MatrixProduct.addRowProducts(columns, columns, covariance);
     }
     return covariance;
   }

@@ -4,6 +4,7 @@ import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.RowTable;
 import io.stagger.api.points.PointPartition;
 import io.stagger.worker.exact.state.RoundState;
+import io.stagger.worker.exact.state.RowPool;
 import io.stagger.worker.runtime.OwnershipTable;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.TaskExecutor.Priority;
@@ -47,6 +48,7 @@ public final class SliceScheduler<M> {
   private final TaskExecutor executor;
   private final StageControl control;
   private final SliceStore<M> store;
+  private final RowPool rowPool;
   private final IntPredicate needsBackups;
   private final Listener listener;
   private final SliceTimes times;
@@ -88,6 +90,7 @@ public final class SliceScheduler<M> {
       TaskExecutor executor,
       StageControl control,
       SliceStore<M> store,
+      RowPool rowPool,
       IntPredicate needsBackups,
       RoundState<M> firstState,
       Listener listener) {
@@ -96,6 +99,7 @@ public final class SliceScheduler<M> {
     this.executor = executor;
     this.control = control;
     this.store = store;
+    this.rowPool = rowPool;
     this.needsBackups = needsBackups;
     this.state = firstState;
     this.listener = listener;
@@ -104,17 +108,13 @@ public final class SliceScheduler<M> {
     streamPolicy = new StreamPolicy(firstState.job().estimateSumBytes());
   }
 
-  /**
-   * Abandons the current round and queues all slices for {@code next}, which may be the same.
-   *
-   * @param sums a table of zeros for the first batch
-   */
-  public void startRound(RoundState<M> next, RowTable sums) {
+  /** Abandons the current round and queues all slices for {@code next}, which may be the same. */
+  public void startRound(RoundState<M> next) {
     state = next;
     generation++;
     running.clear();
     hasSealedBatch = false;
-    ownedBatch = new SliceBatch(false, sums);
+    ownedBatch = new SliceBatch(false, rowPool.createTable());
     mergedBackups = new MergedBackups();
     startedSlices.clear();
     combinedSlices.clear();
@@ -160,7 +160,7 @@ public final class SliceScheduler<M> {
     if (isWaiting() && !(hasSealedBatch && ownedBatch.getSlices().isEmpty())) {
       hasSealedBatch = true;
       SliceBatch sealed = ownedBatch;
-      ownedBatch = new SliceBatch(false, new RowTable());
+      ownedBatch = new SliceBatch(false, rowPool.createTable());
       listener.onBatch(sealed);
     }
     if (isWaiting()) {
@@ -371,7 +371,7 @@ public final class SliceScheduler<M> {
         && state.getPhase() != Phase.LAST_ROUND
         && streamPolicy.shouldStream(batch, initialSliceCount)) {
       batch.markStreamed();
-      ownedBatch = new SliceBatch(false, new RowTable());
+      ownedBatch = new SliceBatch(false, rowPool.createTable());
     }
     if (batch.isStreamed() && batch.runningCount == 0) {
       listener.onBatch(batch);

@@ -141,7 +141,12 @@ public final class SliceWorkload<M> implements Workload {
       // A thief in the round's first reduce would add sums that this worker has added already.
       return IntStream.empty();
     }
-    return scheduler.streamPendingSlices().mapToInt(slice -> slice.id).filter(ownership::isOwned);
+    // A busy slice would move without its state.
+    return scheduler
+        .streamPendingSlices()
+        .filter(slice -> !slice.isBusy)
+        .mapToInt(slice -> slice.id)
+        .filter(ownership::isOwned);
   }
 
   @Override

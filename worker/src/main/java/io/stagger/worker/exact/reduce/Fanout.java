@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -26,10 +28,11 @@ public record Fanout(int firstRole, int shardCount, int keyDivisor, IntList cand
   /** Each task allocates a buffer for its largest shard. */
   private static final int MAX_TASK_COUNT = 16;
 
-  /** Encodes each shard of {@code sums}, which becomes zero. A large table also frees its rows. */
-  public List<ByteBuffer> drainShards(RowTable sums, ParallelLoop loop) {
-    // A reused table would otherwise keep the row of every key that it has ever had.
-    sums.removeZeroRows();
+  /**
+   * Encodes each shard of {@code sums}, and passes its rows to {@code onZeroRow}, on any thread.
+   */
+  public List<ByteBuffer> drainShards(
+      RowTable sums, ParallelLoop loop, Consumer<long[]> onZeroRow) {
     List<LongArrayList> shardKeys = Stream.generate(LongArrayList::new).limit(shardCount).toList();
     for (long key : sums.listKeys()) {
       shardKeys.get(Math.floorMod(Math.floorDiv(key, keyDivisor), shardCount)).add(key);
@@ -47,9 +50,13 @@ public record Fanout(int firstRole, int shardCount, int keyDivisor, IntList cand
           int to = (task + 1) * shardCount / taskCount;
           Collections.copy(
               shards.subList(from, to), RowCodec.drainShards(sums, keys.subList(from, to)));
-          if (taskCount > 1) {
-            keys.subList(from, to).stream().flatMapToLong(Arrays::stream).forEach(sums::removeRow);
-          }
+          keys.subList(from, to).stream()
+              .flatMapToLong(Arrays::stream)
+              .forEach(key -> {
+                long[] row = Objects.requireNonNull(sums.findRow(key));
+                sums.removeRow(key);
+                onZeroRow.accept(row);
+              });
         });
     return shards;
   }

@@ -95,6 +95,6 @@ public record PartialSums(
         isBackup,
         isStreamed,
         annotations,
-        fanout.drainShards(sum, ParallelLoop.SEQUENTIAL));
+        fanout.drainShards(sum, ParallelLoop.SEQUENTIAL, _ -> {}));
   }
 }
