@@ -146,7 +146,7 @@ final class CollectPhase implements Phase {
         .flushPiece(context, SOURCES, 0);
     return writer
         .writeNumber(claimedIds.length)
-        .writeNumber(Arrays.stream(claimedIds).map(pool::getTextLength).sum())
+        .writeNumber(pool.sumTextLengths(claimedIds))
         .writeNumber(estimator.getRowCount())
         .writeNumber(Arrays.stream(estimator.getRowWork()).asLongStream().sum())
         .writeNumber(storesPages ? 1 : 0)

@@ -5,6 +5,7 @@ import io.stagger.worker.graphimport.pieces.IdTable;
 import io.stagger.worker.graphimport.pieces.Permutations;
 import io.stagger.worker.graphimport.pieces.PieceReader;
 import io.stagger.worker.graphimport.pieces.PieceWriter;
+import io.stagger.worker.graphimport.pieces.ScratchPool;
 import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Phase;
 import io.stagger.worker.pipeline.Piece;
@@ -23,21 +24,30 @@ final class IndexPhase implements Phase {
 
   /**
    * For each requesting range: a count, each address's range XOR this range, and each index. The
-   * answer to a claim has the vertex's received rows in the place of the index.
+   * answer to a claim has the vertex's received rows in the place of the index. Or else {@link
+   * #DENSE_RESPONSE}, and the deltas of each id minus its index.
    */
   static final int RESPONSES = 0;
 
   /** The id array of the unclaimed vertices, then the array of their received rows. */
   static final int VERTICES = 1;
 
+  /** In the place of a response's count, which is never 0. */
+  static final int DENSE_RESPONSE = 0;
+
+  private final ScratchPool<DenseIndexer> denseIndexers = new ScratchPool<>(DenseIndexer::new);
   private final RangePlan plan;
   private final RangePages pages;
   private final RangeTotals collected;
+  private final boolean allowsDenseResponses;
 
   IndexPhase(RangePlan plan, RangePages pages, RangeTotals collected) {
     this.pages = pages;
     this.plan = plan;
     this.collected = collected;
+    allowsDenseResponses =
+        !plan.getSettings().textIds()
+            && Arrays.stream(collected.vertexCounts()).allMatch(claimedCount -> claimedCount == 0);
   }
 
   @Override
@@ -57,7 +67,21 @@ final class IndexPhase implements Phase {
 
   @Override
   public byte[] runTask(int task, TaskContext context) {
-    return new RangeIndexer(task, context).answerRequests();
+    if (!allowsDenseResponses) {
+      return new RangeIndexer(task, context).answerRequests();
+    }
+    return denseIndexers.useObject(indexer -> {
+      if (!indexer.tryReadRequests(context.getPieces(0))) {
+        return new RangeIndexer(task, context).answerRequests();
+      }
+      DenseIndexer.Vertices vertices = indexer.answerRequests(task, context.getPieces(0), context);
+      return writeVertices(
+          vertices.ids(),
+          vertices.receivedCounts(),
+          Arrays.stream(vertices.receivedCounts()).asLongStream().sum(),
+          plan.createPool(),
+          context);
+    });
   }
 
   @Override
@@ -67,12 +91,28 @@ final class IndexPhase implements Phase {
 
   @Override
   public Step planNextStep(byte[] result) {
-    return new ResolvePhase(plan, pages, collected.addTotals(RangeTotals.decode(result)));
+    return new ResolvePhase(
+        plan, pages, allowsDenseResponses, collected.addTotals(RangeTotals.decode(result)));
   }
 
   @Override
   public Map<String, Double> getMetrics() {
     return Map.of("edgeCount", (double) plan.edgeCount());
+  }
+
+  /** Stores the unclaimed vertices, and returns the task's summary. */
+  private byte[] writeVertices(
+      long[] ids, int[] receivedCounts, long totalReceivedCount, IdPool pool, TaskContext context) {
+    PieceWriter writer = new PieceWriter();
+    pool.writeIdArray(ids, writer);
+    writer.writeIntArray(receivedCounts).flushPiece(context, VERTICES, 0);
+    return writer
+        .writeNumber(ids.length)
+        .writeNumber(pool.sumTextLengths(ids))
+        .writeNumber(0)
+        .writeNumber(plan.options().computeRowWork(0, totalReceivedCount))
+        .writeNumber(0)
+        .toByteArray();
   }
 
   private final class RangeIndexer {
@@ -121,19 +161,12 @@ final class IndexPhase implements Phase {
       int[] unclaimedNumbers = indexUnclaimedIds();
       long receivedCount = countReceivedRows();
       writeResponses();
-      long[] unclaimedIds = Permutations.gatherLongs(ids, unclaimedNumbers);
-      PieceWriter writer = new PieceWriter();
-      pool.writeIdArray(unclaimedIds, writer);
-      writer
-          .writeIntArray(Permutations.gatherInts(receivedCounts, unclaimedNumbers))
-          .flushPiece(context, VERTICES, 0);
-      return writer
-          .writeNumber(unclaimedIds.length)
-          .writeNumber(Arrays.stream(unclaimedIds).map(pool::getTextLength).sum())
-          .writeNumber(0)
-          .writeNumber(plan.options().computeRowWork(0, receivedCount))
-          .writeNumber(0)
-          .toByteArray();
+      return writeVertices(
+          Permutations.gatherLongs(ids, unclaimedNumbers),
+          Permutations.gatherInts(receivedCounts, unclaimedNumbers),
+          receivedCount,
+          pool,
+          context);
     }
 
     private void recordClaims() {

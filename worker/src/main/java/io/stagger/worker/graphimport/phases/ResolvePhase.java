@@ -33,12 +33,14 @@ final class ResolvePhase implements Phase {
 
   private final RangePlan plan;
   private final RangePages pages;
+  private final boolean readsRequests;
   private final RangeTotals totals;
   private final long[] firstVertices;
   private final int unitCount;
   private final long sliceWork;
 
-  ResolvePhase(RangePlan plan, RangePages pages, RangeTotals totals) {
+  ResolvePhase(RangePlan plan, RangePages pages, boolean readsRequests, RangeTotals totals) {
+    this.readsRequests = readsRequests;
     this.pages = pages;
     this.plan = plan;
     this.totals = totals;
@@ -67,7 +69,14 @@ final class ResolvePhase implements Phase {
     return List.of(
         InputRange.ofTask(CollectPhase.NAME, CollectPhase.SOURCES, task),
         InputRange.ofTask(IndexPhase.NAME, IndexPhase.VERTICES, task),
-        InputRange.ofPartition(IndexPhase.NAME, IndexPhase.RESPONSES, task));
+        InputRange.ofPartition(IndexPhase.NAME, IndexPhase.RESPONSES, task),
+        new InputRange(
+            CollectPhase.NAME,
+            CollectPhase.REQUESTS,
+            task,
+            readsRequests ? task + 1 : task,
+            0,
+            Integer.MAX_VALUE));
   }
 
   @Override
@@ -84,7 +93,8 @@ final class ResolvePhase implements Phase {
 
     int[] numbers = collected.readIntDeltas(collected.readInt());
     long intervalOffset = collected.readNumber();
-    long[] vertexByNumber = readAddresses(context.getPieces(2), numbers, collected.readInt());
+    long[] vertexByNumber =
+        readAddresses(context.getPieces(2), context.getPieces(3), numbers, collected.readInt());
     for (int vertex = 0; vertex < claimedCount; vertex++) {
       receivedCounts[vertex] = (int) (vertexByNumber[vertex] - firstVertices[task]);
       vertexByNumber[vertex] = firstVertices[task] + vertex;
@@ -144,21 +154,35 @@ final class ResolvePhase implements Phase {
    * Returns the global index of each number. The responses have the order of {@code numbers}. A
    * number without an id, which only ascending {@code numbers} omit, repeats the previous index.
    */
-  private long[] readAddresses(List<Piece> responses, int[] numbers, int numberCount) {
+  private long[] readAddresses(
+      List<Piece> responses, List<Piece> requests, int[] numbers, int numberCount) {
     long[] vertices = new long[numberCount];
-    long[] ranges = LongArrays.EMPTY_ARRAY;
-    long[] indexes = LongArrays.EMPTY_ARRAY;
+    long[] firstColumn = LongArrays.EMPTY_ARRAY;
+    long[] secondColumn = LongArrays.EMPTY_ARRAY;
     int firstRank = 0;
-    for (Piece response : responses) {
-      PieceReader reader = new PieceReader(response);
+    for (int piece = 0; piece < responses.size(); piece++) {
+      PieceReader reader = new PieceReader(responses.get(piece));
+      int idRange = responses.get(piece).task();
       int count = reader.readInt();
-      ranges = LongArrays.grow(ranges, count, 0);
-      indexes = LongArrays.grow(indexes, count, 0);
-      reader.readLongs(ranges, 0, count);
-      reader.readLongs(indexes, 0, count);
-      for (int index = 0; index < count; index++) {
-        vertices[numbers[firstRank + index]] =
-            indexes[index] + firstVertices[(int) ranges[index] ^ response.task()];
+      PieceReader request =
+          count == IndexPhase.DENSE_RESPONSE ? new PieceReader(requests.get(piece)) : null;
+      count = request == null ? count : request.readInt();
+      firstColumn = LongArrays.grow(firstColumn, count, 0);
+      secondColumn = LongArrays.grow(secondColumn, count, 0);
+      if (request == null) {
+        reader.readLongs(firstColumn, 0, count);
+        reader.readLongs(secondColumn, 0, count);
+        for (int index = 0; index < count; index++) {
+          vertices[numbers[firstRank + index]] =
+              firstVertices[(int) firstColumn[index] ^ idRange] + secondColumn[index];
+        }
+      } else {
+        request.readDeltas(firstColumn, 0, count);
+        reader.readDeltas(secondColumn, 0, count);
+        for (int index = 0; index < count; index++) {
+          vertices[numbers[firstRank + index]] =
+              firstVertices[idRange] + firstColumn[index] - secondColumn[index];
+        }
       }
       firstRank += count;
     }

@@ -33,6 +33,14 @@ public sealed interface IdPool permits IntegerIdPool, TextIdPool {
 
   VertexIds toVertexIds(long[] ids, boolean isUnsigned);
 
+  default long sumTextLengths(long[] ids) {
+    long sum = 0;
+    for (long id : ids) {
+      sum += getTextLength(id);
+    }
+    return sum;
+  }
+
   default void writeIdArray(long[] ids, PieceWriter writer) {
     writeIds(ids, 0, ids.length, writer.writeNumber(ids.length));
   }

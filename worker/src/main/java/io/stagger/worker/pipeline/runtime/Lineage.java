@@ -107,6 +107,17 @@ final class Lineage {
     return livePhases;
   }
 
+  /**
+   * Returns the holder of the task with the same index in the previous phase, or a negative number.
+   * Phases with equal task counts usually divide the same data.
+   */
+  int findPreviousSlot(TaskKey key) {
+    PhaseOutputs previous = phases.get(Math.max(0, key.phase() - 1));
+    return key.phase() > 0 && previous.getTaskCount() == phases.get(key.phase()).getTaskCount()
+        ? previous.getSlot(key.task())
+        : InputFetcher.NO_SLOT;
+  }
+
   boolean hasInputs(TaskKey key) {
     return chain.getPhase(key.phase()).listInputs(key.task()).stream()
         .allMatch(range -> phases.get(chain.findPhase(range.phase())).canRead(range));

@@ -378,7 +378,8 @@ final class Scheduler {
     Int2LongOpenHashMap bytesBySlot = lineage.estimateInputBytes(key);
     PlannedTask task = planTask(key, bytesBySlot);
     int sourceSlot = findSource(key).map(PipelineHost.Source::preferredSlot).orElse(-1);
-    SlotQueue queue = placer.chooseQueue(task, sourceSlot, bytesBySlot);
+    SlotQueue queue =
+        placer.chooseQueue(task, sourceSlot, lineage.findPreviousSlot(key), bytesBySlot);
     if (queue == null) {
       queue = findLastResort(task);
     }

@@ -6,12 +6,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the first slot of each of some tasks of one phase: where much of its input is, or else so
- * that consecutive tasks are on consecutive slots. A slot that has its share passes the task on.
+ * Chooses the first slot of each of some tasks of one phase: where much of its input is, or else
+ * beside the output of the same index of the previous phase, or else so that consecutive tasks are
+ * on consecutive slots. A slot that has its share passes the task on.
  */
 final class TaskPlacer {
   /** Locality is worth this much imbalance, which stealing then removes if it matters. */
   private static final double MAX_RELATIVE_LOAD = 1.25;
+
+  /** The same for most of a task's input, which a network may take longer to send than to use. */
+  private static final double MAX_HOLDER_LOAD = 2;
 
   /** A holder must save this fraction of a task's input, or noise would break the ranges. */
   private static final double MIN_SAVED_FRACTION = 1.0 / 3;
@@ -26,7 +30,7 @@ final class TaskPlacer {
   private final int[] loads;
 
   private final int phaseTaskCount;
-  private final double maxThreadLoad;
+  private final double meanThreadLoad;
 
   /** Prepares for {@code newTaskCount} tasks of {@code phase} on {@code queues}, in slot order. */
   TaskPlacer(
@@ -45,17 +49,25 @@ final class TaskPlacer {
           (int) queue.entries.stream().filter(entry -> entry.task.key().phase() <= phase).count();
       totalLoad += loads[queue.slot];
     }
-    maxThreadLoad = MAX_RELATIVE_LOAD * totalLoad / Math.max(1, firstThreads[queues.size()]);
+    meanThreadLoad = (double) totalLoad / Math.max(1, firstThreads[queues.size()]);
   }
 
-  /** Returns null if no queue can run {@code task}. {@code sourceSlot} is -1 without a source. */
-  @Nullable SlotQueue chooseQueue(PlannedTask task, int sourceSlot, Int2LongMap bytesBySlot) {
+  /**
+   * Returns null if no queue can run {@code task}.
+   *
+   * @param sourceSlot the preferred reader of its source, or negative
+   * @param previousSlot the holder of the previous phase's task with its index, or negative
+   */
+  @Nullable SlotQueue chooseQueue(
+      PlannedTask task, int sourceSlot, int previousSlot, Int2LongMap bytesBySlot) {
     if (queues.isEmpty()) {
       return null;
     }
     SlotQueue chosen =
-        sourceSlot >= 0 ? queuesBySlot[sourceSlot] : findLocalQueue(task, bytesBySlot);
-    if (chosen == null || !task.canRunOn(chosen.slot) || !hasRoom(chosen)) {
+        sourceSlot >= 0
+            ? queuesBySlot[sourceSlot]
+            : findLocalQueue(task, previousSlot, bytesBySlot);
+    if (chosen == null || !task.canRunOn(chosen.slot) || !hasRoom(chosen, task)) {
       chosen = findLeastLoaded(task);
     }
     if (chosen != null) {
@@ -64,15 +76,17 @@ final class TaskPlacer {
     return chosen;
   }
 
-  private @Nullable SlotQueue findLocalQueue(PlannedTask task, Int2LongMap bytesBySlot) {
+  private @Nullable SlotQueue findLocalQueue(
+      PlannedTask task, int previousSlot, Int2LongMap bytesBySlot) {
     long thread =
         (2L * task.key().task() + 1) * firstThreads[queues.size()] / (2L * phaseTaskCount);
     int index = Arrays.binarySearch(firstThreads, thread);
-    SlotQueue best = queues.get(index >= 0 ? index : -index - 2);
+    SlotQueue previous = previousSlot < 0 ? null : queuesBySlot[previousSlot];
+    SlotQueue best = previous == null ? queues.get(index >= 0 ? index : -index - 2) : previous;
     double bestBytes = bytesBySlot.get(best.slot) + MIN_SAVED_FRACTION * task.pieceBytes();
     for (Int2LongMap.Entry held : bytesBySlot.int2LongEntrySet()) {
       SlotQueue holder = held.getIntKey() < 0 ? null : queuesBySlot[held.getIntKey()];
-      if (holder != null && held.getLongValue() > bestBytes && hasRoom(holder)) {
+      if (holder != null && held.getLongValue() > bestBytes && hasRoom(holder, task)) {
         best = holder;
         bestBytes = (double) held.getLongValue();
       }
@@ -80,7 +94,9 @@ final class TaskPlacer {
     return best;
   }
 
-  private boolean hasRoom(SlotQueue queue) {
+  private boolean hasRoom(SlotQueue queue, PlannedTask task) {
+    double maxThreadLoad =
+        meanThreadLoad * (queue.slot == task.holderSlot() ? MAX_HOLDER_LOAD : MAX_RELATIVE_LOAD);
     return loads[queue.slot] + 1 <= Math.max(queue.threadCount, maxThreadLoad * queue.threadCount);
   }
 
