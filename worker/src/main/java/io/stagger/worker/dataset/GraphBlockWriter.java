@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GraphBlockWriter {
   private final PairSorter sorter = new PairSorter();
+  private final Varints.Writer targetWriter = new Varints.Writer();
 
   private long firstVertex;
   private int vertexCount;
@@ -134,10 +135,8 @@ public final class GraphBlockWriter {
   public MemorySegment finishUnit(VertexIds ids, SegmentAllocator allocator) {
     sortFarEdges();
     int farRowCount = markFarRows();
-    Varints.Writer targetWriter = new Varints.Writer();
-    for (int row = 0; row < farRowCount; row++) {
-      targetWriter.writeVarint(farTargets[row] - (row == 0 ? 0 : farTargets[row - 1]));
-    }
+    targetWriter.clearBytes();
+    targetWriter.writeDifferences(farTargets, farRowCount);
     MemorySegment targetBytes = targetWriter.toSegment();
     MemorySegment idBytes = IdCodec.encodeIds(ids);
     BlockHeader header =

@@ -24,6 +24,32 @@ final class Varints {
       bytes[byteCount++] = (byte) remainder;
     }
 
+    /** Writes the first of the ascending {@code values}, and each later one's difference. */
+    void writeDifferences(long[] values, int count) {
+      long previous = 0;
+      for (int index = 0; index < count; index++) {
+        long difference = values[index] - previous;
+        previous = values[index];
+        if (difference >>> 21 != 0) {
+          writeVarint(difference);
+          continue;
+        }
+        // The length is unpredictable, so this stores three bytes without a branch.
+        reserveBytes(3);
+        int value = (int) difference;
+        int hasSecond = (0x7F - value) >>> 31;
+        int hasThird = (0x3FFF - value) >>> 31;
+        bytes[byteCount] = (byte) ((value & 0x7F) | hasSecond << 7);
+        bytes[byteCount + 1] = (byte) ((value >>> 7 & 0x7F) | hasThird << 7);
+        bytes[byteCount + 2] = (byte) (value >>> 14);
+        byteCount += 1 + hasSecond + hasThird;
+      }
+    }
+
+    void clearBytes() {
+      byteCount = 0;
+    }
+
     void writeBytes(byte[] input, int offset, int length) {
       reserveBytes(length);
       System.arraycopy(input, offset, bytes, byteCount, length);

@@ -22,7 +22,10 @@ public final class OutputStore implements AutoCloseable {
   private static final long RESERVED_DISK_BYTES = 256 << 20;
 
   private static final int MIN_SEGMENT_BYTES = 64 << 10;
-  private static final int MAX_SEGMENT_BYTES = 4 << 20;
+
+  /** With its header, such an array fills whole regions of the garbage collector. */
+  private static final int MAX_SEGMENT_BYTES = (4 << 20) - 64;
+
   private static final int MIN_SEGMENT_COUNT = 64;
 
   private record Key(int phase, int index) {}
