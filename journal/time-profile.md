@@ -1,0 +1,42 @@
+# Measuring where the time goes
+
+## Problem
+
+A run on many machines left a trace and each worker's total CPU time by thread. That cannot say what an idle core waited for, or why a machine was last.
+The first run of `page` on 32 machines showed the gap: compute threads had 251 of a machine's 1,074 core-seconds, and the trace explained none of the rest.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Who samples? | The worker, or the benchmark beside it | The benchmark. It sees a stopped or collecting JVM, the kernel and other processes, and knows the schedule. |
+| When do samples travel? | After the night, or at once | At once, on the barrier's connection. The machines of most interest are destroyed during the night. |
+| Where do phases come from? | A list for each algorithm, or the names of the tasks | The names. The designs change faster than a list would. |
+| How does a trace stay exact? | More spans, merging by name, or totals beside the spans | Totals. |
+
+Only the choices were built.
+
+The leader keeps 400,000 spans of a job. 32 workers sent about 7,000 each for PageRank, so 250 workers exceed the limit fourfold. It then merges a thread's
+spans within an interval, and the longest gives the name. Busy time survives that, but a short phase vanishes, and a phase's end moves. Merging by name would
+multiply the interval by the number of names. A total for each worker, stage and name costs a few dozen bytes, and is exact.
+
+Spans can still be lost: a worker drops those beyond 4,000 between two heartbeats, and a new leader has only the stored ones. The profile therefore compares the totals
+with the workers' own count of task time, and prints that share.
+
+## What the figures can hide
+
+- The reasons for idle cores are inferred from one-second samples, in a fixed order. A pause of the collector shows as `w:in-task`.
+- A move runs `open` or `load` again, so those tasks end with the last move. The column `90% began` of the next task gives the first end.
+- The speed probe is a scalar sort. It does not rank vector units or memory.
+
+## Untimed steps
+
+Measured on 4 cores of an Intel Xeon at 2.8 GHz, once, for one machine's share of `page`:
+
+| Step | Time | Change |
+|---|---|---|
+| Generate two shards of links | 32 parts of 2.0 s, on all cores | None. The rented machines took 64 s for all input. |
+| Generate two shards of points | 32 parts of 0.25 s | None |
+| Solve the base graph | 21 s for each check | Once a plan. The solution takes 10 MB. |
+| Regenerate a preempted machine's input | A whole generation, while all others idle | Only before another job |
+| Check the means | A second k-means | `--skip-means` |
