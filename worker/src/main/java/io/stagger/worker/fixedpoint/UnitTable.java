@@ -129,6 +129,7 @@ final class UnitTable {
   void startEpoch(Epoch epoch) {
     if (epoch.getGeneration() != generation) {
       generation = epoch.getGeneration();
+      outboxes.values().forEach(Outbox::clear);
       outboxes.clear();
     }
     int localSlot = grid.getLocalSlot();

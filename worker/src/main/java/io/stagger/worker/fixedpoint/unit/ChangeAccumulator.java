@@ -21,6 +21,10 @@ final class ChangeAccumulator extends Accumulator {
 
   private boolean[] dirtyChunks = new boolean[0];
 
+  /** Keeps the compiler from removing loads that only fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedBits;
+
   ChangeAccumulator(UnitJob job, TargetLayout layout) {
     super(job, layout);
     retainedNorms = new double[norms.length];
@@ -28,6 +32,7 @@ final class ChangeAccumulator extends Accumulator {
 
   @Override
   synchronized void releaseValues() {
+    layout.recycleArray(values);
     values = new double[0];
     dirtyChunks = new boolean[0];
     Arrays.fill(retainedNorms, 0);
@@ -35,7 +40,7 @@ final class ChangeAccumulator extends Accumulator {
 
   private void allocateValues() {
     if (values.length == 0) {
-      values = new double[layout.getPositionCount()];
+      values = layout.allocateArray(0);
       dirtyChunks = new boolean[(values.length >>> CHUNK_BITS) + 1];
     }
   }
@@ -46,6 +51,7 @@ final class ChangeAccumulator extends Accumulator {
     allocateValues();
     double[] changes = values;
     boolean[] dirty = dirtyChunks;
+    prefetchValues(positions, firstPosition, count);
     int list = 0;
     int listEnd = layout.getStart(1);
     double growth = 0;
@@ -64,6 +70,18 @@ final class ChangeAccumulator extends Accumulator {
       growth += Math.abs(next) - Math.abs(previous);
     }
     norms[list] += growth;
+  }
+
+  /**
+   * Loads the cache lines of runs of positions. These misses overlap, whereas in {@link
+   * #addEntries} a mispredicted branch follows each run.
+   */
+  private void prefetchValues(int[] positions, int firstPosition, int count) {
+    long bits = 0;
+    for (int index = 0; index < count; index += 4) {
+      bits ^= Double.doubleToRawLongBits(values[positions[firstPosition + index]]);
+    }
+    prefetchedBits = bits;
   }
 
   /**

@@ -39,7 +39,7 @@ final class DenseTask {
   private final short[] roundingChanges;
 
   /** The values of one tile before its last sweep. */
-  private final double[] previousValues = new double[EdgeBuffer.TILE_VERTICES];
+  private final double[] previousValues;
 
   /** A tile, with its values before the task. */
   private record Tile(EdgeBuffer edges, double[] initialValues) {}
@@ -58,6 +58,7 @@ final class DenseTask {
     this.block = block;
     this.program = program;
     this.state = state;
+    previousValues = new double[Math.min(EdgeBuffer.TILE_VERTICES, block.getVertexCount())];
     contributionChanges = Scratch.getShorts(0, block.getVertexCount());
     activities = Scratch.getShorts(1, block.getVertexCount());
     sweepChanges = Scratch.getShorts(2, block.getVertexCount());
@@ -82,7 +83,7 @@ final class DenseTask {
   void sweepTiles() {
     Runnable onInvalid = () -> hasRejectedUpdate = true;
     double[] values = state.getValues();
-    Tile[] tiles = {createTile(), createTile()};
+    Tile[] tiles = {createTile(0), createTile(1)};
     int tileCount = Math.ceilDiv(values.length, EdgeBuffer.TILE_VERTICES);
     for (int index = 0; index <= tileCount; index++) {
       if (index < tileCount) {
@@ -110,8 +111,8 @@ final class DenseTask {
     }
   }
 
-  private Tile createTile() {
-    return new Tile(state.createBuffer(), new double[EdgeBuffer.TILE_VERTICES]);
+  private Tile createTile(int bufferIndex) {
+    return new Tile(state.createBuffer(bufferIndex), new double[previousValues.length]);
   }
 
   private void copyValues(EdgeBuffer tile, double[] copy) {
@@ -145,11 +146,12 @@ final class DenseTask {
    */
   SlowSubgraph selectSlowVertices(SlowSubgraph previous, SourceIndex.Rows rows) {
     VertexSet candidates = selectCandidates(previous);
-    SlowEdges edges =
+    SlowSubgraph subgraph =
         isCovered(candidates, previous.getEdges().candidates())
-            ? previous.getEdges()
-            : extractEdges(candidates, rows);
-    SlowSubgraph subgraph = new SlowSubgraph(job.getJob(), program, edges);
+            ? previous
+            : new SlowSubgraph(job.getJob(), program, extractEdges(candidates, rows));
+    subgraph.clear();
+    SlowEdges edges = subgraph.getEdges();
     for (int index = 0; index < edges.vertices().getCount(); index++) {
       int vertex = edges.vertices().getVertex(index);
       double sweepChange =
@@ -175,7 +177,7 @@ final class DenseTask {
   }
 
   private SlowEdges extractEdges(VertexSet candidates, SourceIndex.Rows rows) {
-    SlowEdges.Builder builder = new SlowEdges.Builder(block, state.createBuffer(), candidates);
+    SlowEdges.Builder builder = new SlowEdges.Builder(block, state.createBuffer(0), candidates);
     for (int index = 0; index < candidates.getCount(); index++) {
       builder.addNearRow(index);
     }
@@ -200,9 +202,9 @@ final class DenseTask {
     long unitSize = block.getEdgeCount() + (long) SlowSubgraph.VERTEX_SIZE * block.getVertexCount();
     double threshold = MIN_ACTIVITY_RATIO * otherActivity / unitSize;
     IntArrayList candidates = new IntArrayList();
-    int[] offsets = new int[EdgeBuffer.TILE_VERTICES + 1];
-    int[] outDegrees = new int[EdgeBuffer.TILE_VERTICES];
-    int[] selected = new int[EdgeBuffer.TILE_VERTICES];
+    int[] offsets = new int[previousValues.length + 1];
+    int[] outDegrees = new int[previousValues.length];
+    int[] selected = new int[previousValues.length];
     for (int first = 0, count; first < block.getVertexCount(); first += count) {
       count = Math.min(EdgeBuffer.TILE_VERTICES, block.getVertexCount() - first);
       long byteOffset = (long) Integer.BYTES * first;

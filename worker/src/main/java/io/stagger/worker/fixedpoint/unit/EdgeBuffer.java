@@ -15,34 +15,48 @@ final class EdgeBuffer {
   static final int TILE_VERTICES = 4096;
   static final int MAX_FAR_EDGES = 2048;
 
+  /** The arrays of a buffer, which outlive it without retaining its block. */
+  static final class Storage {
+    private final int[] nearOffsets = new int[TILE_VERTICES + 1];
+    private final int[] farSources = new int[MAX_FAR_EDGES];
+    private short[] nearSources = new short[0];
+    private double[] weights = new double[0];
+  }
+
   final boolean isWeighted;
 
   /** The start of each near row of the tile in {@link #nearSources}, then the edge count. */
-  final int[] nearOffsets = new int[TILE_VERTICES + 1];
+  final int[] nearOffsets;
 
   /** Spare elements follow the edges, so that a kernel can load three sources from any offset. */
-  short[] nearSources = new short[0];
+  short[] nearSources;
 
-  final int[] farSources = new int[MAX_FAR_EDGES];
+  final int[] farSources;
 
   /** A kernel's temporary value for each far edge. */
   final double[] farTerms = new double[Kernel.CHUNK_EDGES];
 
   /** The weights of the edges that were loaded last. */
-  double[] weights = new double[0];
+  double[] weights;
 
   /** The tile: the vertices whose near rows were loaded last. */
   int firstVertex;
 
   int endVertex;
 
+  private final Storage storage;
   private final GraphBlock block;
   private final MemorySegment storedOffsets;
   private final MemorySegment storedNearSources;
   private final MemorySegment storedFarSources;
   private final MemorySegment storedWeights;
 
-  EdgeBuffer(GraphBlock block, boolean usesWeights) {
+  EdgeBuffer(GraphBlock block, boolean usesWeights, Storage storage) {
+    this.storage = storage;
+    nearOffsets = storage.nearOffsets;
+    nearSources = storage.nearSources;
+    farSources = storage.farSources;
+    weights = storage.weights;
     this.block = block;
     isWeighted = usesWeights && block.isWeighted();
     storedOffsets = block.getNearOffsets();
@@ -68,6 +82,7 @@ final class EdgeBuffer {
         storedNearSources.asSlice((long) Short.BYTES * firstEdge, (long) Short.BYTES * edgeCount);
     if (nearSources.length < edgeCount + 3) {
       nearSources = new short[edgeCount + edgeCount / 2 + 3];
+      storage.nearSources = nearSources;
     }
     MemorySegment.copy(sources, INT16, 0, nearSources, 0, edgeCount);
     loadWeights(firstEdge, edgeCount);
@@ -92,6 +107,7 @@ final class EdgeBuffer {
     if (isWeighted) {
       if (weights.length < edgeCount) {
         weights = new double[edgeCount + edgeCount / 2];
+        storage.weights = weights;
       }
       MemorySegment.copy(
           storedWeights, FLOAT64, (long) Double.BYTES * firstEdge, weights, 0, edgeCount);

@@ -1,6 +1,5 @@
 package io.stagger.worker.fixedpoint.unit;
 
-import java.util.Arrays;
 import java.util.List;
 
 /** Keeps the best value of each position, and flags those that were not sent yet. */
@@ -16,6 +15,7 @@ final class MinimumAccumulator extends Accumulator {
 
   @Override
   synchronized void releaseValues() {
+    layout.recycleArray(values);
     values = new double[0];
     flags = new long[0];
   }
@@ -24,9 +24,8 @@ final class MinimumAccumulator extends Accumulator {
   synchronized void addEntries(
       double[] entries, int firstEntry, int[] positions, int firstPosition, int count) {
     if (values.length == 0) {
-      values = new double[layout.getPositionCount()];
+      values = layout.allocateArray(job.getIdentity());
       flags = new long[Math.ceilDiv(values.length, Long.SIZE)];
-      Arrays.fill(values, job.getIdentity());
     }
     job.getKernel().scatterMinima(entries, firstEntry, positions, firstPosition, count, values);
     for (int index = 0, list = 0; index < count; index++) {

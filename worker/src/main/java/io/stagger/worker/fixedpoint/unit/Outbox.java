@@ -95,7 +95,7 @@ public final class Outbox {
     return sections;
   }
 
-  /** Discards all content, for a new epoch. */
+  /** Discards all content, and leaves its memory to the next outbox of the same index. */
   public void clear() {
     urgentLog.clear();
     for (Accumulator stripe : stripes) {
@@ -120,21 +120,11 @@ public final class Outbox {
   /** Returns the consumer of all far rows of {@code unit}. */
   VertexState.RowConsumer createPublisher(int unit) {
     SourceIndex.Rows rows = index.getRows(unit);
-    return (firstRow, values, count) -> addRows(rows, firstRow, values, count);
-  }
-
-  /** Adds {@code count} values to the rows from {@code firstRow}, and may overwrite them. */
-  private void addRows(SourceIndex.Rows rows, int firstRow, double[] values, int count) {
-    int[] stripeStarts = rows.stripeStarts();
-    int endRow = firstRow + count;
-    // Any of several empty stripes that start at firstRow precedes the one that contains it.
-    int found = Arrays.binarySearch(stripeStarts, firstRow);
-    for (int stripe = found >= 0 ? found : -found - 2, row = firstRow; row < endRow; stripe++) {
-      int length = Math.min(endRow, stripeStarts[stripe + 1]) - row;
-      if (length > 0) {
-        stripes[stripe].addEntries(values, row - firstRow, rows.positions(), row, length);
-        row += length;
-      }
-    }
+    return (firstRow, values, count) ->
+        rows.visitStripes(
+            firstRow,
+            count,
+            (stripe, row, length) ->
+                stripes[stripe].addEntries(values, row - firstRow, rows.positions(), row, length));
   }
 }

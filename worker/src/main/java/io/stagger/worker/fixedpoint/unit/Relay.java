@@ -33,7 +33,7 @@ public final class Relay {
     int[] merged = ListMerger.mergeLists(ranges, vertexCount);
     targets =
         TargetList.encodeTargets(destinationUnit, source, merged, 0, merged.length, 0, vertexCount);
-    accumulator = Accumulator.create(job, new TargetLayout(targets));
+    accumulator = Accumulator.create(job, new TargetLayout(true, targets));
   }
 
   public TargetList listTargets() {
@@ -104,7 +104,7 @@ public final class Relay {
             .scatterValues(codec.getValues(), 0, codec.getPositions(), 0, count, combined, 0);
       }
     }
-    TotalsOutbox.encodeTotals(job, combined, targets, Rounding.combineInputs(inputs), sections);
+    TotalsOutbox.encodeTotals(job, combined, 0, targets, Rounding.combineInputs(inputs), sections);
     return sections;
   }
 

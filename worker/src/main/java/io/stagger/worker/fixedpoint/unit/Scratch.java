@@ -1,23 +1,36 @@
 package io.stagger.worker.fixedpoint.unit;
 
-/** A few arrays for each thread, for data that does not outlive a task. */
+/** A few arrays for each thread, for data that does not outlive a task. They have any content. */
 final class Scratch {
-  private static final int ARRAY_COUNT = 5;
+  private static final ThreadLocal<Scratch> INSTANCES = ThreadLocal.withInitial(Scratch::new);
 
-  private static final ThreadLocal<short[][]> ARRAYS =
-      ThreadLocal.withInitial(() -> new short[ARRAY_COUNT][1]);
+  private final short[][] shorts = new short[5][0];
+  private final double[][] doubles = new double[2][0];
+  private final EdgeBuffer.Storage[] edgeStorages = {
+    new EdgeBuffer.Storage(), new EdgeBuffer.Storage()
+  };
 
   private Scratch() {}
 
-  /**
-   * Returns array {@code index}, with any content. Its length is a power of two above {@code
-   * count}.
-   */
+  /** Returns array {@code index}, whose length is a power of two above {@code count}. */
   static short[] getShorts(int index, int count) {
-    short[][] arrays = ARRAYS.get();
+    short[][] arrays = INSTANCES.get().shorts;
     if (arrays[index].length <= count) {
       arrays[index] = new short[2 * Integer.highestOneBit(count)];
     }
     return arrays[index];
+  }
+
+  /** Returns array {@code index}, whose length is at least {@code count}. */
+  static double[] getDoubles(int index, int count) {
+    double[][] arrays = INSTANCES.get().doubles;
+    if (arrays[index].length < count) {
+      arrays[index] = new double[count + count / 8];
+    }
+    return arrays[index];
+  }
+
+  static EdgeBuffer.Storage getEdgeStorage(int index) {
+    return INSTANCES.get().edgeStorages[index];
   }
 }

@@ -48,6 +48,10 @@ record SlowEdges(
     private final GraphBlock block;
     private final EdgeBuffer buffer;
     private final VertexSet candidates;
+
+    /** Its length is a power of two, so a mask replaces the bounds check. */
+    private final long[] candidateBits;
+
     private final int[] edgeCounts;
     private final IntArrayList sources = new IntArrayList();
 
@@ -60,6 +64,10 @@ record SlowEdges(
       this.block = block;
       this.buffer = buffer;
       this.candidates = candidates;
+      candidateBits = new long[2 * Integer.highestOneBit(block.getVertexCount() / Long.SIZE + 1)];
+      for (int index = 0; index < candidates.getCount(); index++) {
+        candidateBits[candidates.getVertex(index) >>> 6] |= 1L << candidates.getVertex(index);
+      }
       edgeCounts = new int[candidates.getCount()];
     }
 
@@ -77,12 +85,18 @@ record SlowEdges(
       int vertex = candidates.getVertex(candidate);
       buffer.includeVertex(vertex);
       int row = vertex - buffer.firstVertex;
-      for (int edge = buffer.nearOffsets[row]; edge < buffer.nearOffsets[row + 1]; edge++) {
-        int source = candidates.findIndex(vertex + buffer.nearSources[edge]);
-        if (source >= 0) {
-          addEdge(source, candidate, edge);
+      short[] differences = buffer.nearSources;
+      for (int edge = buffer.nearOffsets[row], end = buffer.nearOffsets[row + 1];
+          edge != end;
+          edge++) {
+        if (isCandidate(vertex + differences[edge])) {
+          addEdge(candidates.findIndex(vertex + differences[edge]), candidate, edge);
         }
       }
+    }
+
+    private boolean isCandidate(int vertex) {
+      return (candidateBits[(vertex >>> 6) & (candidateBits.length - 1)] >>> vertex & 1) != 0;
     }
 
     void addFarRows() {
@@ -98,9 +112,8 @@ record SlowEdges(
       int[] farSources = buffer.farSources;
       int row = firstRow;
       for (int edge = 0; edge < edgeCount; edge++) {
-        int source = candidates.findIndex(farSources[edge] & Integer.MAX_VALUE);
-        if (source >= 0) {
-          addEdge(source, ~row, edge);
+        if (isCandidate(farSources[edge] & Integer.MAX_VALUE)) {
+          addEdge(candidates.findIndex(farSources[edge] & Integer.MAX_VALUE), ~row, edge);
         }
         row += farSources[edge] >>> 31;
       }

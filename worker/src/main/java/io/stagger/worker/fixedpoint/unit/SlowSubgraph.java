@@ -2,6 +2,7 @@ package io.stagger.worker.fixedpoint.unit;
 
 import io.stagger.api.fixedpoint.FixedPointJob;
 import io.stagger.api.fixedpoint.VertexProgram;
+import java.util.Arrays;
 
 /**
  * The residuals of a linear job's slow vertices between two dense tasks of their unit.
@@ -10,6 +11,9 @@ import io.stagger.api.fixedpoint.VertexProgram;
  * needs five times as many hops as the other vertices need sweeps. A sparse task pushes such
  * residuals along the out-edges, and publishes the far ones as urgent changes. It only chooses
  * which vertices are updated when, so a poor selection costs time and nothing else.
+ *
+ * <p>A unit is out of the cache at each hop. So pushes run in ascending order on compact copies of
+ * the slow vertices' state, until {@link #storeState} writes them back.
  */
 final class SlowSubgraph {
   /** A pushed vertex costs as much as this many of its edges. */
@@ -21,30 +25,30 @@ final class SlowSubgraph {
   private final FixedPointJob job;
   private final VertexProgram program;
   private final SlowEdges edges;
+  private final int vertexCount;
 
   /** The residual of each slow vertex, followed by the unpublished change of each far row. */
   private final double[] changes;
 
-  /** The total change of each slow vertex. */
+  /** A bit for each element of {@link #changes} that has changed since it was last read. */
+  private final long[] changedBits;
+
+  /** For each slow vertex: its contribution for the value 1, and its total change. */
+  private final double[] shares;
+
   private final double[] activities;
 
-  /**
-   * A ring of the slow vertices that wait for a push, and the far rows that have a change. {@link
-   * #isListed} has the indexes of {@link #changes}.
-   */
-  private final int[] queue;
+  /** While {@link #isLoaded}: the values and inbound sums, which replace those of the unit. */
+  private final double[] values;
 
-  private final int[] changedRows;
-  private final boolean[] isListed;
-  private int queueHead;
-  private int queueTail;
-  private int changedRowCount;
+  private final double[] inbound;
+  private boolean isLoaded;
 
-  /** Every residual outside the queue was tested against a threshold of at most this. */
+  /** Every unchanged residual was tested against a threshold of at most this. */
   private double maxThreshold = Double.POSITIVE_INFINITY;
 
-  /** The L1 norm of the residuals. */
-  private double residualNorm;
+  /** The L1 norm of {@link #changes}, after the first push. */
+  private double norm;
 
   private double leakedChange;
 
@@ -52,12 +56,16 @@ final class SlowSubgraph {
     this.job = job;
     this.program = program;
     this.edges = edges;
-    int count = edges.vertices().getCount();
-    activities = new double[count];
-    queue = new int[Math.max(1, 2 * Integer.highestOneBit(count))];
-    changedRows = new int[edges.rows().positions().length];
-    changes = new double[count + changedRows.length];
-    isListed = new boolean[changes.length];
+    vertexCount = edges.vertices().getCount();
+    changes = new double[vertexCount + edges.rows().positions().length];
+    changedBits = new long[changes.length / Long.SIZE + 1];
+    shares = new double[vertexCount];
+    activities = new double[vertexCount];
+    values = new double[vertexCount];
+    inbound = new double[vertexCount];
+    for (int index = 0; index < vertexCount; index++) {
+      shares[index] = program.map(edges.vertices().getVertex(index), 1);
+    }
   }
 
   SlowEdges getEdges() {
@@ -74,7 +82,42 @@ final class SlowSubgraph {
 
   /** Returns the residuals, plus what has reached other vertices of the unit. */
   double sumChanges() {
-    return leakedChange + Math.abs(residualNorm);
+    return leakedChange + Math.abs(norm);
+  }
+
+  /** Forgets the residuals and activities, and any state that was not stored. */
+  void clear() {
+    Arrays.fill(changes, 0);
+    Arrays.fill(changedBits, 0);
+    Arrays.fill(activities, 0);
+    isLoaded = false;
+    maxThreshold = Double.POSITIVE_INFINITY;
+    norm = 0;
+    leakedChange = 0;
+  }
+
+  private void loadState(VertexState state) {
+    if (!isLoaded) {
+      isLoaded = true;
+      for (int index = 0; index < vertexCount; index++) {
+        int vertex = edges.vertices().getVertex(index);
+        values[index] = state.getValues()[vertex];
+        inbound[index] = state.getInbound()[vertex];
+      }
+    }
+  }
+
+  /** Must precede any other use of {@code state} after a push or an addition. */
+  void storeState(VertexState state) {
+    if (isLoaded) {
+      isLoaded = false;
+      for (int index = 0; index < vertexCount; index++) {
+        int vertex = edges.vertices().getVertex(index);
+        state.getValues()[vertex] = values[index];
+        state.getInbound()[vertex] = inbound[index];
+        state.getContributions()[vertex] = program.map(vertex, values[index]);
+      }
+    }
   }
 
   /**
@@ -84,17 +127,13 @@ final class SlowSubgraph {
    * they lack from other vertices is left to the next sweep. All calls precede the first push.
    */
   void addSweepChanges(int index, double sweepChange, double roundingChange, double taskChange) {
-    int vertex = edges.vertices().getVertex(index);
-    double earlierChange = program.map(vertex, sweepChange + roundingChange);
-    double laterChange = program.map(vertex, roundingChange);
+    double earlierChange = shares[index] * (sweepChange + roundingChange);
+    double laterChange = shares[index] * roundingChange;
     changes[index] -= roundingChange;
     for (int edge = edges.offsets()[index]; edge < edges.offsets()[index + 1]; edge++) {
       int target = edges.targets()[edge];
-      if (target >= activities.length) {
-        addRowChange(target, applyWeight(taskChange, edge));
-      } else {
-        changes[target] += applyWeight(target <= index ? earlierChange : laterChange, edge);
-      }
+      double nearChange = target <= index ? earlierChange : laterChange;
+      addChange(target, applyWeight(target < vertexCount ? nearChange : taskChange, edge));
     }
   }
 
@@ -102,54 +141,27 @@ final class SlowSubgraph {
     return edges.weights().length == 0 ? change : job.applyWeight(change, edges.weights()[edge]);
   }
 
-  private void addRowChange(int target, double change) {
-    changes[target] += change;
-    if (!isListed[target]) {
-      isListed[target] = true;
-      changedRows[changedRowCount++] = target - activities.length;
-    }
+  /** Returns the growth of the norm. */
+  private double addChange(int target, double change) {
+    double previous = changes[target];
+    changes[target] = previous + change;
+    changedBits[target >>> 6] |= 1L << target;
+    return Math.abs(previous + change) - Math.abs(previous);
   }
 
-  /** Adds the first {@code count} entries to {@code inbound} and to the residuals. */
-  void addChanges(int[] vertices, double[] entries, int count, double[] inbound) {
+  /** Adds the first {@code count} entries to the inbound sums and to the residuals. */
+  void addChanges(int[] vertices, double[] entries, int count, VertexState state) {
+    loadState(state);
     for (int entry = 0; entry < count; entry++) {
-      inbound[vertices[entry]] += entries[entry];
       int index = edges.vertices().findIndex(vertices[entry]);
       if (index >= 0) {
-        addResidual(index, entries[entry]);
-        enqueueVertex(index);
+        inbound[index] += entries[entry];
+        norm += addChange(index, entries[entry]);
       } else {
+        state.getInbound()[vertices[entry]] += entries[entry];
         leakedChange += Math.abs(entries[entry]);
       }
     }
-  }
-
-  private void addResidual(int index, double change) {
-    double previous = changes[index];
-    changes[index] = previous + change;
-    residualNorm += Math.abs(previous + change) - Math.abs(previous);
-  }
-
-  private void enqueueVertex(int index) {
-    if (!isListed[index]) {
-      isListed[index] = true;
-      queue[queueTail++ & (queue.length - 1)] = index;
-    }
-  }
-
-  private boolean exceedsThreshold(int index, double threshold) {
-    int size = VERTEX_SIZE + edges.offsets()[index + 1] - edges.offsets()[index];
-    return Math.abs(changes[index]) > threshold * size;
-  }
-
-  private void scanResiduals(double threshold) {
-    for (int index = 0; index < activities.length; index++) {
-      if (exceedsThreshold(index, threshold)) {
-        enqueueVertex(index);
-      }
-    }
-    residualNorm = SectionCodec.sumMagnitudes(changes, 0, activities.length);
-    maxThreshold = threshold;
   }
 
   /**
@@ -157,70 +169,82 @@ final class SlowSubgraph {
    * have changed, and the others once the threshold has halved. Returns the work in edge
    * equivalents.
    */
-  long pushResiduals(double threshold, double[] values, double[] contributions, Outbox outbox) {
-    int count = activities.length;
+  long pushResiduals(double threshold, VertexState state, Outbox outbox) {
+    loadState(state);
     long work = 0;
     if (2 * threshold <= maxThreshold) {
-      scanResiduals(threshold);
-      work += count / 2;
+      Arrays.fill(changedBits, 0, vertexCount >>> 6, -1);
+      changedBits[vertexCount >>> 6] |= ~(-1L << vertexCount);
+      norm = SectionCodec.sumMagnitudes(changes, 0, changes.length);
+      maxThreshold = threshold;
+      work += vertexCount / 2;
     }
     maxThreshold = Math.max(maxThreshold, threshold);
-    long maxPopCount = (long) MAX_PUSHES_PER_VERTEX * count;
-    for (long popCount = 0; queueHead != queueTail && popCount < maxPopCount; popCount++) {
-      int index = queue[queueHead++ & (queue.length - 1)];
-      isListed[index] = false;
-      if (exceedsThreshold(index, threshold)) {
-        work += pushVertex(index, threshold, values, contributions);
-      }
+    long maxWork =
+        MAX_PUSHES_PER_VERTEX * ((long) VERTEX_SIZE * vertexCount + edges.targets().length);
+    for (long passWork = 1; passWork > 0 && work < maxWork; work += passWork) {
+      passWork = pushChangedVertices(threshold);
     }
     return work + publishRows(outbox);
   }
 
-  /** Returns the vertex's size. */
-  private int pushVertex(int index, double threshold, double[] values, double[] contributions) {
-    double change = updateVertex(index, values, contributions);
+  /** Runs one pass in ascending order, and returns its work. */
+  private long pushChangedVertices(double threshold) {
     int[] offsets = edges.offsets();
-    for (int edge = offsets[index]; edge < offsets[index + 1]; edge++) {
-      int target = edges.targets()[edge];
-      if (target >= activities.length) {
-        addRowChange(target, applyWeight(change, edge));
-      } else {
-        addResidual(target, applyWeight(change, edge));
-        if (!isListed[target] && exceedsThreshold(target, threshold)) {
-          enqueueVertex(target);
+    long work = 0;
+    for (int word = 0; word << 6 < vertexCount; word++) {
+      long mask = word < vertexCount >>> 6 ? -1 : ~(-1L << vertexCount);
+      for (long bits = changedBits[word] & mask; bits != 0; bits = changedBits[word] & mask) {
+        long bit = Long.lowestOneBit(bits);
+        changedBits[word] &= ~bit;
+        mask &= -bit << 1;
+        int index = word << 6 | Long.numberOfTrailingZeros(bits);
+        int size = VERTEX_SIZE + offsets[index + 1] - offsets[index];
+        // An invalid update is left to a sweep.
+        if (Math.abs(changes[index]) > threshold * size
+            && job.isValidValue(values[index] + changes[index])) {
+          pushVertex(index);
+          work += size;
         }
       }
     }
-    return VERTEX_SIZE + offsets[index + 1] - offsets[index];
+    return work;
+  }
+
+  private void pushVertex(int index) {
+    double residual = changes[index];
+    changes[index] = 0;
+    values[index] += residual;
+    activities[index] += Math.abs(residual);
+    leakedChange += Math.abs(residual) * edges.leakShares()[index];
+    double change = shares[index] * residual;
+    double growth = -Math.abs(residual);
+    int[] targets = edges.targets();
+    for (int edge = edges.offsets()[index], end = edges.offsets()[index + 1]; edge != end; edge++) {
+      growth += addChange(targets[edge], applyWeight(change, edge));
+    }
+    norm += growth;
   }
 
   /** Returns the number of rows. */
   private int publishRows(Outbox outbox) {
-    int count = changedRowCount;
-    outbox.getUrgentLog().addChanges(edges.rows(), changedRows, count, changes, activities.length);
-    for (int index = 0; index < count; index++) {
-      changes[activities.length + changedRows[index]] = 0;
-      isListed[activities.length + changedRows[index]] = false;
+    SectionCodec codec = SectionCodec.getThreadInstance();
+    codec.reserveEntries(changes.length - vertexCount);
+    int[] rows = codec.getPositions();
+    double[] entries = codec.getValues();
+    int count = 0;
+    for (int word = vertexCount >>> 6; word < changedBits.length; word++) {
+      long mask = word == vertexCount >>> 6 ? -1L << vertexCount : -1;
+      for (long bits = changedBits[word] & mask; bits != 0; bits &= bits - 1) {
+        int index = word << 6 | Long.numberOfTrailingZeros(bits);
+        rows[count] = index - vertexCount;
+        entries[count++] = changes[index];
+        changes[index] = 0;
+      }
+      changedBits[word] &= ~mask;
     }
-    changedRowCount = 0;
+    norm -= SectionCodec.sumMagnitudes(entries, 0, count);
+    outbox.getUrgentLog().addChanges(edges.rows(), rows, entries, count);
     return count;
-  }
-
-  /** Returns the change of the vertex's contribution. It leaves an invalid update to a sweep. */
-  private double updateVertex(int index, double[] values, double[] contributions) {
-    int vertex = edges.vertices().getVertex(index);
-    double residual = changes[index];
-    double next = values[vertex] + residual;
-    if (!job.isValidValue(next)) {
-      return 0;
-    }
-    changes[index] = 0;
-    residualNorm -= Math.abs(residual);
-    activities[index] += Math.abs(residual);
-    leakedChange += Math.abs(residual) * edges.leakShares()[index];
-    values[vertex] = next;
-    double previous = contributions[vertex];
-    contributions[vertex] = program.map(vertex, next);
-    return contributions[vertex] - previous;
   }
 }

@@ -35,7 +35,26 @@ public final class SourceIndex {
    * @param positions each row's position in its stripe
    * @param stripeStarts the first row of each stripe, followed by the row count
    */
-  record Rows(int[] positions, int[] stripeStarts) {}
+  record Rows(int[] positions, int[] stripeStarts) {
+    /** Receives {@code count} rows of one stripe. */
+    interface RangeConsumer {
+      void acceptRange(int stripe, int firstRow, int count);
+    }
+
+    /** Divides the {@code count} rows from {@code firstRow} by stripe. */
+    void visitStripes(int firstRow, int count, RangeConsumer consumer) {
+      int endRow = firstRow + count;
+      // Any of several empty stripes that start at firstRow precedes the one that contains it.
+      int found = Arrays.binarySearch(stripeStarts, firstRow);
+      for (int stripe = found >= 0 ? found : -found - 2, row = firstRow; row < endRow; stripe++) {
+        int length = Math.min(endRow, stripeStarts[stripe + 1]) - row;
+        if (length > 0) {
+          consumer.acceptRange(stripe, row, length);
+          row += length;
+        }
+      }
+    }
+  }
 
   private final UnitJob job;
   private final int source;
@@ -242,7 +261,7 @@ public final class SourceIndex {
         from = to;
         base += vertexCount;
       }
-      return new TargetLayout(lists);
+      return new TargetLayout(true, lists);
     }
 
     private TargetLayout concatenateTargets(int stripe, List<ListMerger.Range> ranges) {
@@ -263,7 +282,7 @@ public final class SourceIndex {
         base += vertexCount;
         targets.clear();
       }
-      return new TargetLayout(lists);
+      return new TargetLayout(false, lists);
     }
 
     /**

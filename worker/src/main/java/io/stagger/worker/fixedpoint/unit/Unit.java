@@ -25,8 +25,8 @@ public final class Unit {
   /** A vertex costs as much as this many edges. */
   private static final int VERTEX_WORK = 6;
 
-  /** Earlier, the vertices that change most are not those that converge slowly. */
-  private static final int FIRST_SELECTING_TASK = 4;
+  /** The hops then start early, and later tasks improve the selection. */
+  private static final int FIRST_SELECTING_TASK = 2;
 
   /** A unit with less than this share of the mean residual for its size needs no dense task. */
   private static final double MIN_DENSE_SHARE = 0.3;
@@ -141,7 +141,14 @@ public final class Unit {
     return hasRejectedUpdate;
   }
 
+  private void storeSlowVertices() {
+    if (state != null) {
+      slowSubgraph.storeState(state);
+    }
+  }
+
   private double[] getValues() {
+    storeSlowVertices();
     if (values == null) {
       double[] initialValues = new double[getVertexCount()];
       Arrays.setAll(initialValues, program::getInitialValue);
@@ -151,6 +158,12 @@ public final class Unit {
   }
 
   private VertexState getState() {
+    storeSlowVertices();
+    return getSparseState();
+  }
+
+  /** Returns a state whose slow vertices may be outdated. */
+  private VertexState getSparseState() {
     if (state == null) {
       state = new VertexState(job, block, program, getValues());
     }
@@ -174,13 +187,15 @@ public final class Unit {
 
   /** Forgets the residuals of the slow vertices, which hold only since the last dense task. */
   private void resetChange(double change) {
-    resetChange(change, slowSubgraph.getEdges());
-  }
-
-  private void resetChange(double change, SlowEdges edges) {
-    slowSubgraph = new SlowSubgraph(job.getJob(), program, edges);
+    slowSubgraph.clear();
     sweepChange = change;
     remainingChange = change;
+  }
+
+  private void forgetSlowVertices() {
+    storeSlowVertices();
+    slowSubgraph = new SlowSubgraph(job.getJob(), program, SlowEdges.EMPTY);
+    resetChange(remainingChange);
   }
 
   private void applySections() {
@@ -240,7 +255,7 @@ public final class Unit {
     program.setAggregates(aggregates);
     lastWork += getDenseWork();
     if (job.getMode() == ExchangeMode.CHANGES) {
-      return createTotals(runDenseTask(vertices, residual, outbox));
+      return runDenseTask(vertices, residual, outbox);
     }
     double change = sweepVertices(vertices);
     if (change != 0) {
@@ -262,7 +277,7 @@ public final class Unit {
     if (!outbox.getIndex().equals(lastIndex)) {
       // The far rows of the slow vertices are positions in one index.
       lastIndex = outbox.getIndex();
-      resetChange(remainingChange, SlowEdges.EMPTY);
+      forgetSlowVertices();
     }
     SectionCodec codec = SectionCodec.getThreadInstance();
     for (Section section : inbox.takeUrgentSections()) {
@@ -275,8 +290,7 @@ public final class Unit {
   }
 
   private void addUrgentChanges(SectionCodec codec, int count) {
-    slowSubgraph.addChanges(
-        codec.getPositions(), codec.getValues(), count, getState().getInbound());
+    slowSubgraph.addChanges(codec.getPositions(), codec.getValues(), count, getSparseState());
     lastWork += (long) VERTEX_WORK * count;
   }
 
@@ -284,14 +298,12 @@ public final class Unit {
     // Without an estimate, the unit's own change keeps the task from pushing negligible residuals.
     double density =
         residual == 0 ? sweepChange / getDenseWork() : job.computeResidualDensity(residual);
-    long work =
-        slowSubgraph.pushResiduals(
-            MIN_PUSH_RATIO * density, getValues(), getState().getContributions(), outbox);
+    long work = slowSubgraph.pushResiduals(MIN_PUSH_RATIO * density, getSparseState(), outbox);
     lastWork += work;
     remainingChange = sweepChange + slowSubgraph.sumChanges();
   }
 
-  private double runDenseTask(VertexState vertices, double residual, Outbox outbox) {
+  private UnitTotals runDenseTask(VertexState vertices, double residual, Outbox outbox) {
     DenseTask task = new DenseTask(job, block, program, vertices);
     task.sweepTiles();
     if (task.hasRejectedUpdate()) {
@@ -305,7 +317,7 @@ public final class Unit {
     }
     task.publishChanges(outbox);
     pushResiduals(residual, outbox);
-    return task.getFirstChange();
+    return createTotals(task.getFirstChange());
   }
 
   /** Returns the change of the first sweep. */
@@ -346,13 +358,10 @@ public final class Unit {
   public UnitTotals publishTotals(TotalsOutbox outbox) {
     ValueChecks.checkValues(job.getJob(), block, getValues());
     VertexState vertices = getState();
-    double[] rows = new double[block.getFarRowCount()];
-    int farDepth =
-        vertices.combineFarRows(
-            (firstRow, rowValues, count) -> System.arraycopy(rowValues, 0, rows, firstRow, count));
+    TotalsOutbox.Publisher publisher = outbox.createPublisher(getIndex());
+    int farDepth = vertices.combineFarRows(publisher);
     lastWork = getDenseWork() / PASSES_PER_TASK;
-    outbox.setRows(
-        getIndex(), rows, new Rounding(farDepth, 0, selectFormat() == FloatFormat.COMPACT));
+    publisher.finishRows(new Rounding(farDepth, 0, selectFormat() == FloatFormat.COMPACT));
     hasPublishedTotals = true;
     return createTotals(0);
   }
@@ -369,9 +378,10 @@ public final class Unit {
     vertices.clearInbound();
     combineSections(totals.stream().sorted(Section.COMBINATION_ORDER).toList());
     program.setAggregates(published.aggregates());
-    double[] updated = new double[getVertexCount()];
-    double residual = vertices.computeNextValues(updated);
-    nextValues = job.getJob().getFixedRoundCount() > 0 ? updated : null;
+    nextValues = job.getJob().getFixedRoundCount() > 0 ? new double[getVertexCount()] : null;
+    double residual =
+        vertices.computeNextValues(
+            nextValues != null ? nextValues : Scratch.getDoubles(0, getVertexCount()));
     resetChange(residual);
     lastWork = getDenseWork() / PASSES_PER_TASK;
     Rounding far = Rounding.combineInputs(totals.stream().map(Section::getRounding).toList());
@@ -425,9 +435,9 @@ public final class Unit {
 
   /** Frees all but the values of a unit that has moved away. */
   public void releaseState() {
+    forgetSlowVertices();
     state = null;
     nextValues = null;
-    resetChange(remainingChange, SlowEdges.EMPTY);
   }
 
   /** Applies the queued sections, and encodes all that a move sends. */

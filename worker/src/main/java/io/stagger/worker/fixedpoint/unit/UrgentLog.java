@@ -24,12 +24,11 @@ final class UrgentLog {
     return norms[unit];
   }
 
-  /** Appends {@code changes[firstChange + row]} for the first {@code count} of {@code rows}. */
-  synchronized void addChanges(
-      SlowEdges.FarRows farRows, int[] rows, int count, double[] changes, int firstChange) {
+  /** Appends the first {@code count} of {@code changes}, each for the far row in {@code rows}. */
+  synchronized void addChanges(SlowEdges.FarRows farRows, int[] rows, double[] changes, int count) {
     for (int index = 0; index < count; index++) {
       int row = rows[index];
-      double change = changes[firstChange + row];
+      double change = changes[index];
       if (change != 0) {
         int unit = farRows.units()[row];
         LongArrayList entries = entriesByUnit[unit];

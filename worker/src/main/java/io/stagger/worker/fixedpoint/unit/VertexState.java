@@ -12,6 +12,8 @@ final class VertexState {
     void acceptRows(int firstRow, double[] values, int count);
   }
 
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final UnitJob job;
   private final Kernel kernel;
   private final GraphBlock block;
@@ -22,6 +24,10 @@ final class VertexState {
   private final double[] inbound;
 
   private final double[] contributions;
+
+  /** Keeps the compiler from removing loads that only fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedBits;
 
   /** Shares {@code values} with the caller. */
   VertexState(UnitJob job, GraphBlock block, VertexProgram program, double[] values) {
@@ -53,8 +59,9 @@ final class VertexState {
     Arrays.fill(inbound, job.getIdentity());
   }
 
-  EdgeBuffer createBuffer() {
-    return new EdgeBuffer(block, job.getJob().usesWeights());
+  /** The buffers of one thread with the same {@code index}, 0 or 1, share their arrays. */
+  EdgeBuffer createBuffer(int index) {
+    return new EdgeBuffer(block, job.getJob().usesWeights(), Scratch.getEdgeStorage(index));
   }
 
   /**
@@ -74,11 +81,11 @@ final class VertexState {
 
   /** Stores one synchronous update of the values in {@code nextValues}. Returns the residual. */
   double computeNextValues(double[] nextValues) {
-    return sweepTiles(nextValues, new double[values.length]);
+    return sweepTiles(nextValues, Scratch.getDoubles(1, values.length));
   }
 
   private double sweepTiles(double[] nextValues, double[] nextContributions) {
-    EdgeBuffer tile = createBuffer();
+    EdgeBuffer tile = createBuffer(0);
     double change = 0;
     for (int vertex = 0; vertex < values.length; vertex = tile.endVertex) {
       tile.loadTile(vertex);
@@ -115,6 +122,10 @@ final class VertexState {
 
   /** Sums {@link ShortFloats} {@code changes} by far row, without a bound on the rounding error. */
   void sumFarRows(short[] changes, RowConsumer consumer) {
+    // The sweeps have evicted them, and a sequential read is ten times as fast as random ones.
+    for (int vertex = 0; vertex < values.length; vertex += CACHE_LINE_BYTES / Short.BYTES) {
+      prefetchedBits ^= changes[vertex];
+    }
     int _ = scanFarRows(changes, EdgeBuffer.MAX_FAR_EDGES, consumer);
   }
 
@@ -124,7 +135,7 @@ final class VertexState {
    * @param changes the terms, or null for the contributions
    */
   private int scanFarRows(short @Nullable [] changes, int chunkEdges, RowConsumer consumer) {
-    EdgeBuffer edges = createBuffer();
+    EdgeBuffer edges = createBuffer(0);
     double[] rows = new double[chunkEdges + 1];
     double openRow = job.getIdentity();
     int openChunkCount = 0;

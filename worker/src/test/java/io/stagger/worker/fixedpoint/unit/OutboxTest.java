@@ -59,7 +59,7 @@ class OutboxTest {
             int[] targetUnits = Arrays.stream(targets).mapToInt(graph::findUnit).toArray();
             SlowEdges.FarRows farRows =
                 new SlowEdges.FarRows(targetUnits, new int[rows.length], positions);
-            outbox.getUrgentLog().addChanges(farRows, rows, rows.length, changes, 0);
+            outbox.getUrgentLog().addChanges(farRows, rows, changes, rows.length);
           } else {
             outbox.createPublisher(unit).acceptRows(0, changes, changes.length);
           }
