@@ -40,6 +40,10 @@ public final class NetworkBenchmark {
     timer.finishPhase("20,000 round trips");
     exchangeMessages(client, peers.getFirst(), 4096, 256 << 10, 8);
     timer.finishPhase("1 GiB");
+    for (int repeat = 0; repeat < 3; repeat++) {
+      exchangeMessages(client, peers.getFirst(), 4096, 1_000_000, 4);
+      timer.finishPhase("4,096 MB, warm");
+    }
   }
 
   private static void exchangeMessages(

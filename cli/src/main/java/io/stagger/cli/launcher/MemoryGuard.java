@@ -26,7 +26,7 @@ final class MemoryGuard implements AutoCloseable {
     void shrinkMemory(int freePercent);
   }
 
-  private static final Duration CONCURRENT_CHECK_INTERVAL = Duration.ofMillis(25);
+  private static final Duration CONCURRENT_CHECK_INTERVAL = Duration.ofMillis(50);
   private static final Duration PAUSING_CHECK_INTERVAL = Duration.ofMillis(200);
 
   /** Leaves room for the allocations that a check and a collection take to notice and undo. */
