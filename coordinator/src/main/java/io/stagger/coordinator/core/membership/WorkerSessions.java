@@ -12,6 +12,7 @@ import io.stagger.transport.proto.MountTable;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,7 @@ public final class WorkerSessions {
   private static final int OVERLOAD_TIMEOUT_FACTOR = 6;
 
   private static final int MIN_OVERLOADED_WORKERS = 20;
+  private static final double MAX_OVERLOADED_DOMAIN_SHARE = 0.75;
 
   /** The workers of one machine exit together, and should cost one placement change. */
   private static final Duration EXIT_BATCH_DELAY = Duration.ofMillis(20);
@@ -260,17 +263,37 @@ public final class WorkerSessions {
             .map(WorkerRecord::getInfo)
             .filter(worker -> isSilent(worker, Math.min(failureTicks, UNRESPONSIVE_TICKS / 2)))
             .toList();
-    // The workers of a single failure domain are late together when their machine is paused.
-    if (late.size() >= MIN_OVERLOADED_WORKERS && WorkerTable.countFailureDomains(late) > 1) {
+    if (indicatesOverload(late)) {
       overloadEndTick = tickCount + failureTicks;
     }
     List<WorkerInfo> failed =
         late.stream()
-            .filter(worker -> isSilent(worker, failureTicks * getTimeoutFactor()))
+            .filter(worker -> isSilent(worker, getFailureTicks(worker) * getTimeoutFactor()))
             .toList();
     if (!failed.isEmpty()) {
       markDown(failed, "no heartbeat");
     }
+  }
+
+  /**
+   * The workers of one failure domain are late together when it is paused or preempted, and a few
+   * others are late at any time.
+   */
+  private static boolean indicatesOverload(List<WorkerInfo> late) {
+    if (late.size() < MIN_OVERLOADED_WORKERS) {
+      return false;
+    }
+    Map<String, Long> countsByDomain =
+        late.stream()
+            .collect(Collectors.groupingBy(WorkerInfo::getFailureDomain, Collectors.counting()));
+    return Collections.max(countsByDomain.values()) <= MAX_OVERLOADED_DOMAIN_SHARE * late.size();
+  }
+
+  /** A worker with a preemption notice is expected to vanish. */
+  private long getFailureTicks(WorkerInfo worker) {
+    return worker.getIsEphemeral() && getLastHeartbeat(worker.getIncarnation()).getIsStopping()
+        ? Math.min(failureTicks, UNRESPONSIVE_TICKS)
+        : failureTicks;
   }
 
   private int getTimeoutFactor() {

@@ -9,11 +9,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
- * Orders second copies of the outputs that may still be read. Without them, each loss repeats a
- * share of all phases so far, and frequent losses leave no time for new tasks. With them, every
- * byte crosses the network once more.
+ * Orders second copies of the outputs that may still be read: those of leaving workers, or all.
+ * Without them, each loss repeats a share of all phases so far, and frequent losses leave no time
+ * for new tasks. With them, every such byte crosses the network once more.
  */
 final class ReplicaPlanner {
   /** A copy passes through memory, of which it may take this part. */
@@ -26,10 +27,23 @@ final class ReplicaPlanner {
   private final Map<TaskKey, PendingCopy> pendingCopies = new HashMap<>();
   private BitSet livePhases = new BitSet();
   private int nextTarget;
+  private boolean copiesAllOutputs;
 
   ReplicaPlanner(Topology topology, Lineage lineage) {
     this.topology = topology;
     this.lineage = lineage;
+  }
+
+  /** Returns whether the copies were limited to leaving workers until now. */
+  boolean enableAllCopies() {
+    boolean wasLimited = !copiesAllOutputs;
+    copiesAllOutputs = true;
+    return wasLimited;
+  }
+
+  /** Returns whether the outputs of {@code slot} get copies. */
+  boolean coversSlot(int slot) {
+    return copiesAllOutputs || topology.getPlacement().isLeaving(slot);
   }
 
   void onCopied(TaskKey key, SlotQueue target) {
@@ -42,6 +56,10 @@ final class ReplicaPlanner {
 
   /** Cancels the copies that cannot end or have no use, and orders those that are missing. */
   void reviewCopies(List<SlotQueue> usable) {
+    if (pendingCopies.isEmpty()
+        && IntStream.range(0, topology.getWorkerCount()).noneMatch(this::coversSlot)) {
+      return;
+    }
     livePhases = lineage.findLivePhases();
     pendingCopies
         .entrySet()
@@ -94,7 +112,9 @@ final class ReplicaPlanner {
   }
 
   private boolean canCopy(TaskKey key) {
+    PhaseOutputs outputs = lineage.getOutputs(key.phase());
     return livePhases.get(key.phase())
-        && lineage.getOutputs(key.phase()).hasSingleHolder(key.task());
+        && outputs.hasSingleHolder(key.task())
+        && coversSlot(outputs.getSlot(key.task()));
   }
 }

@@ -79,7 +79,7 @@ final class Scheduler {
   private final Map<TaskKey, Long> unreadableSinceNanos = new HashMap<>();
 
   private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
-  private @Nullable ReplicaPlanner replicas;
+  private final ReplicaPlanner replicas;
   private boolean needsReview = true;
   private boolean isReconcileScheduled;
   private boolean isBalanceScheduled;
@@ -96,6 +96,7 @@ final class Scheduler {
     topology = services.topology;
     chain = services.chain;
     lineage = new Lineage(chain);
+    replicas = new ReplicaPlanner(topology, lineage);
     balancer = new LoadBalancer(ReportBuffer.computeDelay(topology.getWorkerCount()));
     orderSender = new OrderSender(chain, lineage, services.host, services.sender);
     IntStream.range(0, topology.getWorkerCount())
@@ -110,8 +111,7 @@ final class Scheduler {
 
   /** Keeps a second copy of each output from now on. */
   void enableReplicas() {
-    if (replicas == null) {
-      replicas = new ReplicaPlanner(topology, lineage);
+    if (replicas.enableAllCopies()) {
       scheduleReview();
     }
   }
@@ -179,10 +179,7 @@ final class Scheduler {
       endRun(queue, key, message.getTaskTimes());
       queue.storingTasks.add(key);
     } else if (message.hasCopied()) {
-      // An earlier scheduler may have ordered the copy.
-      if (replicas != null) {
-        replicas.onCopied(TaskKey.of(message.getCopied()), queue);
-      }
+      replicas.onCopied(TaskKey.of(message.getCopied()), queue);
     } else if (message.hasLostOutputs()) {
       applyLoss(queue, message.getLostOutputs());
     } else {
@@ -217,7 +214,7 @@ final class Scheduler {
     if (lineage.isNeeded(key)) {
       lineage.addReport(report, queue.slot);
       unassignedTasks.remove(key);
-      if (replicas != null) {
+      if (replicas.coversSlot(queue.slot)) {
         replicas.orderCopy(key, listUsableQueues());
       }
       // A holder may have been lost during the write.
@@ -348,9 +345,7 @@ final class Scheduler {
       }
     }
     unreadableSinceNanos.keySet().retainAll(new HashSet<>(unassignedTasks));
-    if (replicas != null) {
-      replicas.reviewCopies(listUsableQueues());
-    }
+    replicas.reviewCopies(listUsableQueues());
   }
 
   private void assignTasks() {

@@ -137,6 +137,20 @@ class PipelineRuntimeTest {
     assertThat(scenario.runs.stream().filter(run -> run.phase() == 0)).hasSize(TASK_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void aDeathInThePhaseOfItsNoticeRepeatsNoEarlierPhase(int victim) {
+    scenario.startPipeline();
+    scenario.runUntilPhase(3);
+    scenario.harness.markLeaving(victim);
+    scenario.runFor(PipelineScenario.TASK_DURATION.multipliedBy(3));
+    assertThat(scenario.runs).noneMatch(run -> run.phase() > 3);
+    scenario.harness.killWorker(victim);
+    scenario.verifyResult();
+
+    assertThat(scenario.runs.stream().filter(run -> run.phase() < 3)).hasSize(3 * TASK_COUNT);
+  }
+
   @Test
   void aSplitRunsOnlyWhereItCanBeRead() {
     scenario.readers = task -> BitSet.valueOf(new long[] {3L << (2 * (task % 3))});
