@@ -122,12 +122,21 @@ public final class JobActivity {
         == last.memberCount();
   }
 
-  /** Returns the mean progress that the members of the stage's last attempt report. */
+  /**
+   * Returns the mean progress that the members of the stage's last attempt report. An iteration
+   * continues from a checkpoint, so it keeps the progress of its earlier attempts.
+   */
   public double getFraction(StageKind kind) {
     return attempts.descendingMap().values().stream()
         .filter(attempt -> attempt.kind() == kind)
-        .limit(1)
-        .flatMap(attempt -> attempt.reports().values().stream())
+        .limit(kind == StageKind.STAGE_KIND_ITERATE ? attempts.size() : 1)
+        .mapToDouble(JobActivity::computeMeanFraction)
+        .max()
+        .orElse(0);
+  }
+
+  private static double computeMeanFraction(Attempt attempt) {
+    return attempt.reports().values().stream()
         .filter(AttemptReport::hasProgress)
         .mapToDouble(report -> report.getProgress().getFraction())
         .average()

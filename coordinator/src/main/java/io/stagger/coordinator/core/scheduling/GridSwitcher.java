@@ -14,8 +14,6 @@ import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
-import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,19 +29,6 @@ import org.jspecify.annotations.Nullable;
  * plan. A new leader plans again, and finds the finished copies. See journal/slots.md.
  */
 final class GridSwitcher {
-  /**
-   * A switch starts once the present grid has cost this much time more than a new one would have.
-   * So doubled workers wait 1 s, and one worker added to 250 waits 2 minutes. The time to rebuild
-   * the stage's caches is added.
-   */
-  private static final long MAX_LOST_NANOS = Duration.ofMillis(500).toNanos();
-
-  /** The units of a vacant slot have no standby, which ends a grid if no replacement arrives. */
-  private static final long MAX_VACANCY_NANOS = Duration.ofSeconds(90).toNanos();
-
-  /** Such a vacancy also lasts this many times as long as a rebuild of the caches. */
-  private static final int VACANCY_TO_REBUILD_RATIO = 20;
-
   /** Workers that join during the copies change the plan only if they add this part of it. */
   private static final double MIN_REPLAN_GROWTH = 0.1;
 
@@ -53,10 +38,7 @@ final class GridSwitcher {
   private static final class Switch {
     private final long attemptId;
     private final long initialRoundCount;
-    private long updateNanos;
-    private double lostNanos;
-    private final long[] vacantNanosBySlot;
-    private long cacheRebuildNanos;
+    private final SwitchBenefit benefit;
     private boolean hasProgress;
     private boolean isRequested;
     private @Nullable Preparation preparation;
@@ -64,14 +46,7 @@ final class GridSwitcher {
     Switch(JobStage stage, long nowNanos) {
       attemptId = stage.getAttemptId();
       initialRoundCount = stage.getAssignment().getCheckpoint().getSummary().getRounds();
-      updateNanos = nowNanos;
-      vacantNanosBySlot = new long[stage.getAssignment().getMembersCount()];
-    }
-
-    boolean isWorthwhile() {
-      return lostNanos >= (double) (MAX_LOST_NANOS + cacheRebuildNanos)
-          || Arrays.stream(vacantNanosBySlot).max().orElse(0)
-              >= MAX_VACANCY_NANOS + VACANCY_TO_REBUILD_RATIO * cacheRebuildNanos;
+      benefit = new SwitchBenefit(stage.getAssignment().getMembersCount(), nowNanos);
     }
   }
 
@@ -92,13 +67,10 @@ final class GridSwitcher {
 
   void recordReport(AttemptReport report) {
     for (Switch state : switchesByJob.values()) {
-      state.hasProgress |=
-          state.attemptId == report.getAttemptId()
-              && report.getProgress().getSummary().getRounds() > state.initialRoundCount;
-      // A worker that has joined, or is leaving, may have no caches.
       if (state.attemptId == report.getAttemptId()
-          && report.getProgress().getCacheRebuildNanos() > 0) {
-        state.cacheRebuildNanos = report.getProgress().getCacheRebuildNanos();
+          && report.getProgress().getSummary().getRounds() > state.initialRoundCount) {
+        state.hasProgress = true;
+        state.benefit.recordProgress(report.getProgress(), term.getLoop().nanoTime());
       }
     }
   }
@@ -154,11 +126,11 @@ final class GridSwitcher {
       return;
     }
     SlotTable slots = stage.getSlots();
-    updateCosts(state, stage, slots, eligible);
+    state.benefit.updateLoss(computeLostFraction(stage, slots, eligible), slots::isLive, nowNanos);
     if (hasUnitWithoutStayingSlot(stage.getUnitSlots(), slots)) {
       // The notice may end at any time, and the new grid can fetch its blocks by itself.
       requestHandover(state, stage);
-    } else if (!state.isWorthwhile()) {
+    } else if (!state.benefit.isWorthwhile()) {
       state.preparation = null;
     } else {
       if (state.preparation == null || !isCurrent(state.preparation.plan(), eligible)) {
@@ -178,20 +150,12 @@ final class GridSwitcher {
     SlotBinder.proposeChange(term, stage, PlacementChange.newBuilder().setRequestsHandover(true));
   }
 
-  private void updateCosts(
-      Switch state, JobStage stage, SlotTable slots, List<WorkerInfo> eligible) {
-    long nowNanos = term.getLoop().nanoTime();
-    long elapsedNanos = nowNanos - state.updateNanos;
-    state.updateNanos = nowNanos;
-    int liveCount = slots.getLiveSlots().cardinality();
+  private static double computeLostFraction(
+      JobStage stage, SlotTable slots, List<WorkerInfo> eligible) {
     // A grid has no work for more slots than units.
-    double lostFraction =
-        stage.getSource().getPartitionCount() <= liveCount
-            ? 0
-            : 1 - countEffectiveThreads(stage, slots) / countThreads(eligible);
-    state.lostNanos = lostFraction > 0 ? state.lostNanos + lostFraction * elapsedNanos : 0;
-    long[] vacantNanos = state.vacantNanosBySlot;
-    Arrays.setAll(vacantNanos, slot -> slots.isLive(slot) ? 0 : vacantNanos[slot] + elapsedNanos);
+    return stage.getSource().getPartitionCount() <= slots.getLiveSlots().cardinality()
+        ? 0
+        : 1 - countEffectiveThreads(stage, slots) / countThreads(eligible);
   }
 
   /** Returns the thread count of a new grid that would be as fast as the present one. */
