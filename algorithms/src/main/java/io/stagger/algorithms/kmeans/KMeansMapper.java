@@ -79,6 +79,10 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
   public void prepareNextMap(KMeansModel model) {
     if (model instanceof KMeansModel.Lloyd lloyd && choosePruning(lloyd) == Pruning.SORTED) {
       search.renewExpiringBounds(lloyd.computeId(), lloyd.centroids());
+    } else if (model instanceof KMeansModel.Seeding seeding
+        && !seeding.progress().batches().isEmpty()
+        && context.settings.maxRounds() > 0) {
+      search.cachePanels(seeding.progress().batches().getFirst().getSeeds());
     }
   }
 

@@ -74,6 +74,9 @@ class GroupBoundsTest {
         List.of(new Worker(points, model, false), new Worker(points, model, true));
     int owner = 0;
     PartitionSearch search = workers.get(owner).createSearch();
+    if (points[0].length % 2 == 0) {
+      search.cachePanels(KMeansFixture.createCentroids(Arrays.copyOf(model, model.length - 100)));
+    }
 
     for (int round = 0; round < roundCount; round++) {
       if (random.nextInt(3) == 0) {

@@ -77,7 +77,7 @@ final class RandomizedRunner {
       KMeansModel model = models.get(owners[partition]);
       mappers.get(partition).map(model);
       mappers.get(partition).combine(total);
-      if (phase == Phase.ITERATION && partition % 2 == 0) {
+      if (phase != Phase.LAST_ROUND && partition % 2 == 0) {
         mappers.get(partition).prepareNextMap(model);
       }
       if (random.nextInt(12) == 0) {

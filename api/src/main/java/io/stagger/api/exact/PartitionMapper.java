@@ -55,8 +55,8 @@ public interface PartitionMapper<M> {
 
   /**
    * Improves the cache for the next {@link #map}, while the worker waits for the next model. The
-   * runtime may skip this call. It calls it at most once after {@link #combine} in an iteration,
-   * and only if {@link ShardedRoundJob#preparesNextMap} is true.
+   * runtime may skip this call. It calls it at most once after {@link #combine}, never in the last
+   * round, and only if {@link ShardedRoundJob#preparesNextMap} is true.
    *
    * @param model that of the last map
    */

@@ -171,7 +171,7 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
     @Override
     public void prepareNextMap(Model model) {
       assertThat(model).isEqualTo(unpreparedModel);
-      assertThat(job.getStatus(model).phase()).isEqualTo(ModelStatus.Phase.ITERATION);
+      assertThat(job.getStatus(model).phase()).isNotEqualTo(ModelStatus.Phase.LAST_ROUND);
       unpreparedModel = null;
       preparationCount++;
     }

@@ -131,6 +131,23 @@ public final class PartitionSearch {
     return (double) pass.scoreCount / order.length / centroids.getCount();
   }
 
+  /** Encodes the panels before the first search, if {@code sample} can stand for its centroids. */
+  public void cachePanels(Centroids sample) {
+    if (labels.length == 0 || cachedPanels.get() != null || !context.chooseEncoding(sample, rows)) {
+      return;
+    }
+    boolean encodesRemainders = canEncodeRemainders();
+    Panel[] panels = admitPanels(encodesRemainders);
+    if (panels != null) {
+      SearchScratch scratch = context.acquireScratch(rows);
+      for (int index = 0; index < panels.length; index++) {
+        panels[index] = createPanel(encodesRemainders);
+        scratch.encodePanel(rows, order, index * WIDTH, multiplier, panels[index]);
+      }
+      context.releaseScratch(scratch);
+    }
+  }
+
   /**
    * Renews the bounds that the next model will probably break, so that its search has less to
    * multiply. The arguments must be those of the last search. Returns the share of all scores that
@@ -204,6 +221,28 @@ public final class PartitionSearch {
     return cachedBounds.get();
   }
 
+  /** Returns the array for the cached panels, or null if the budget has no room for them. */
+  private Panel @Nullable [] admitPanels(boolean encodesRemainders) {
+    int panelCount = order.length / WIDTH;
+    long panelBytes =
+        Panel.estimateBytes(multiplier, encodesRemainders, context.findProjection(multiplier));
+    cachedPanels =
+        context.budget.admitEvictableCache(new Panel[panelCount], panelCount * panelBytes);
+    return cachedPanels.get();
+  }
+
+  private boolean hasRemainders() {
+    return multiplier.hasRemainder() && context.shape.hasRemainders();
+  }
+
+  private boolean canEncodeRemainders() {
+    return hasRemainders() && context.budget.isAmple();
+  }
+
+  private Panel createPanel(boolean encodesRemainders) {
+    return new Panel(multiplier, encodesRemainders, context.findProjection(multiplier));
+  }
+
   private int getRowCount(int group) {
     return Math.min(groupRowCount, order.length - group * groupRowCount);
   }
@@ -216,7 +255,6 @@ public final class PartitionSearch {
     private final EncodedCentroids encoding;
     private final @Nullable Projection projection;
     private final int centroidCount;
-    private final int panelCount = order.length / WIDTH;
     private final boolean encodesRemainders;
 
     /** Without a cache, all groups share the panels of one. */
@@ -236,11 +274,10 @@ public final class PartitionSearch {
       this.index = index;
       this.scratch = scratch;
       screen = scratch.screen();
-      boolean hasRemainders = multiplier.hasRemainder() && context.shape.hasRemainders();
-      encodesRemainders = hasRemainders && context.budget.isAmple();
+      encodesRemainders = canEncodeRemainders();
       projection = context.findProjection(multiplier);
       centroidCount = index.centroids.getCount();
-      encoding = index.getEncoding(multiplier, hasRemainders, projection, scratch.encoder());
+      encoding = index.getEncoding(multiplier, hasRemainders(), projection, scratch.encoder());
     }
 
     void prepareCaches(Pruning pruning) {
@@ -303,10 +340,7 @@ public final class PartitionSearch {
       Panel[] cached = cachedPanels.get();
       hasPanels = cached != null;
       if (cached == null && cachesPanels) {
-        long byteCount =
-            panelCount * Panel.estimateBytes(multiplier, encodesRemainders, projection);
-        cachedPanels = context.budget.admitEvictableCache(new Panel[panelCount], byteCount);
-        cached = cachedPanels.get();
+        cached = admitPanels(encodesRemainders);
       }
       isPanelCacheAdmitted = cached != null;
       panels = cached == null ? panels : cached;
@@ -392,7 +426,7 @@ public final class PartitionSearch {
     private Panel loadPanel(int firstIndex) {
       int panelIndex = firstIndex / WIDTH % panels.length;
       if (panels[panelIndex] == null) {
-        panels[panelIndex] = new Panel(multiplier, encodesRemainders, projection);
+        panels[panelIndex] = createPanel(encodesRemainders);
       }
       if (!hasPanels) {
         scratch.encodePanel(rows, order, firstIndex, multiplier, panels[panelIndex]);

@@ -36,7 +36,7 @@ public final class SearchContext {
 
   private boolean hasOrigin;
 
-  /** The first index chooses it, for {@link #fastestMultiplier}. */
+  /** Chosen once, for {@link #fastestMultiplier}. */
   private @Nullable Projection projection;
 
   private boolean isProjectionChosen;
@@ -96,7 +96,20 @@ public final class SearchContext {
     return index;
   }
 
-  /** Requires an earlier call of {@link #acquireIndex}. */
+  /**
+   * Chooses the origin and the projection before the first index, from a {@code sample} of the
+   * centroids. Returns false, and chooses nothing, if the sample is too small for principal axes.
+   */
+  synchronized boolean chooseEncoding(Centroids sample, PointRows rows) {
+    if (new SearchShape(sample.getCount(), origin.length).getPrefixLength() == 0) {
+      return false;
+    }
+    chooseOrigin(rows);
+    chooseProjection(sample);
+    return true;
+  }
+
+  /** Requires an earlier call of {@link #acquireIndex} or {@link #chooseEncoding}. */
   synchronized @Nullable Projection findProjection(Multiplier multiplier) {
     return multiplier.equals(fastestMultiplier) ? projection : null;
   }

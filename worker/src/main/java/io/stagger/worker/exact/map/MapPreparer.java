@@ -40,7 +40,7 @@ public final class MapPreparer<M> {
   public void startTasks() {
     RoundState<M> state = scheduler.getState();
     if (!state.job().preparesNextMap()
-        || state.getPhase() != Phase.ITERATION
+        || state.getPhase() == Phase.LAST_ROUND
         || !scheduler.hasIdleThread()) {
       return;
     }
