@@ -11,3 +11,38 @@ Only separate machines can show:
 4. What does it predict for 250 machines?
 
 32 workers are an eighth of `page`: the fewest that give several groups and five pools of six. One coordinator suffices for the first two questions.
+
+## Method
+
+`bin/benchmark machines --workload page --worker-option ephemeral` at 6413e933, on 33 virtual machines of 4 cores (AMD EPYC family 26) and 16 GiB, 2 ms apart.
+Their network is a tunnel that runs on the same cores. Each night ran once, on new JVMs without a warm-up, and was verified. Both cost 50 core-hours.
+
+In the second night, three workers got a notice at 43 s, and those machines and one more were destroyed at 74 s. Empty machines joined after about 150, 200, 255 and 305 s.
+A fifth was destroyed in the last rounds of k-means.
+
+## Results
+
+| Seconds | Graph import | PageRank iteration | k-means | Night |
+|---|--:|--:|--:|--:|
+| `rotating` | 101 | 165 | 124 | 393 |
+| With five machines destroyed | 145 | 218 | 162 | 527 |
+
+Mean core-seconds of a machine in the first night:
+
+| | In all | Idle | Compute threads | Collector | Protocol thread | Compilers | Network, outside the process | GB sent |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| PageRank | 1,074 | 460 | 251 | 133 | 43 | 21 | 145 | 16.1 |
+| k-means | 494 | 180 | 221 | 13 | 13 | 10 | 43 | 4.6 |
+
+## Answers
+
+1. **Yes, barely.** A machine had 4.3 GiB of input and up to 6 GiB of node data. The heap grew to 13.4 GiB and left 1.9 GB for the page cache.
+2. A MB sent costs 9 ms of a core outside the process. The largest gap was the collector, which stopped each worker for 3 to 16 s in all. 58 of its 133 core-seconds were
+   the kernel's, as the heap touched new pages. Global rounds sent 178 GB, changes 99 GB, and checkpoints 61 GB. The import sent each unit twice.
+3. **Yes, at 1.34 times the time.** Three joins each restarted the iteration on a new grid. The workers with a notice had not left after 30 s.
+4. Under 600 s, so [the full size](page-time-table.md) ran next.
+
+## Wrong guesses
+
+- **Kernels would be the gap.** The traces of `page-32` showed long tasks, but a span includes the collector's pauses. The import's spans had 226 thread-seconds, and its compute threads about 65 core-seconds.
+- **The protocol thread would limit k-means.** It used a tenth of a core.
