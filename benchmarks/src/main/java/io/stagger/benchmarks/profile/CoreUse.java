@@ -87,9 +87,14 @@ enum CoreUse {
     return cores;
   }
 
-  /** Returns the rate of the busiest interface, since a tunnel's bytes cross two. */
+  /** Returns the rate of the busiest external interface, since a tunnel's bytes cross two. */
   static double getMibPerSecond(Sample sample, String prefix) {
-    return sample.streamColumns(prefix).mapToDouble(sample::getValue).max().orElse(0)
+    return sample
+            .streamColumns(prefix)
+            .filter(column -> !column.equals(prefix + "lo"))
+            .mapToDouble(sample::getValue)
+            .max()
+            .orElse(0)
         / 1024
         / sample.window().getSeconds();
   }

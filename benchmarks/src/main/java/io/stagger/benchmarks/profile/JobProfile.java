@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,7 +40,7 @@ final class JobProfile {
     job = new Window(start, start + status.seconds().total());
     usage = new WorkerUsage(recordings, trace, job);
     machines = new MachineSummary(recordings, usage, job);
-    phases = new ArrayList<>(Phases.listPhases(trace, start));
+    phases = new ArrayList<>(Phases.listPhases(trace, job));
     if (status.seconds().exportSeconds() > 0) {
       phases.add(
           usage.estimatePhase(
@@ -62,6 +63,7 @@ final class JobProfile {
                 .map(phase -> new TailCauses(trace, usage, phase).formatText())
                 .collect(Collectors.joining("\n")),
             formatRounds(),
+            formatFaults(),
             formatTasks(),
             formatIntervals(),
             machines.formatText(Phases.listTasks(trace).values()))
@@ -89,18 +91,21 @@ final class JobProfile {
             trace.mergeSeconds());
   }
 
-  /** Returns the round of median length and the longest. */
+  /** Returns the seeding, the round of median length and the longest. */
   private List<Phase> selectRounds() {
-    if (rounds.isEmpty()) {
-      return List.of();
+    Map<Boolean, List<Phase>> byKind =
+        rounds.stream()
+            .sorted(Comparator.comparingDouble(this::getRoundSeconds))
+            .collect(Collectors.partitioningBy(round -> round.name().equals(Phases.SEEDING_NAME)));
+    List<Phase> selected = new ArrayList<>(byKind.getOrDefault(true, List.of()));
+    List<Phase> sorted = byKind.getOrDefault(false, List.of());
+    if (!sorted.isEmpty()) {
+      Phase typical = sorted.get((sorted.size() - 1) / 2);
+      Phase worst = sorted.getLast();
+      selected.add(new Phase("typical " + typical.name(), typical.start(), typical.efforts()));
+      selected.add(new Phase("worst " + worst.name(), worst.start(), worst.efforts()));
     }
-    List<Phase> sorted =
-        rounds.stream().sorted(Comparator.comparingDouble(this::getRoundSeconds)).toList();
-    Phase typical = sorted.get((sorted.size() - 1) / 2);
-    Phase worst = sorted.getLast();
-    return List.of(
-        new Phase("typical " + typical.name(), typical.start(), typical.efforts()),
-        new Phase("worst " + worst.name(), worst.start(), worst.efforts()));
+    return selected;
   }
 
   private double getRoundSeconds(Phase round) {
@@ -135,7 +140,29 @@ final class JobProfile {
                         round.getEnd(0.5) - round.start(),
                         round.getEnd(0.9) - round.start(),
                         round.getEnd(1) - round.start()))
-            .collect(Collectors.joining(", ", "Seconds of each round (50%, 90%, last): ", ""));
+            .collect(
+                Collectors.joining(
+                    ", ", "Seconds of any seeding and each round (50%, 90%, last): ", ""));
+  }
+
+  private String formatFaults() {
+    return trace.workers().values().stream()
+        .flatMap(worker -> worker.faults().stream())
+        .collect(
+            Collectors.groupingBy(
+                JobTrace.Span::name,
+                TreeMap::new,
+                Collectors.summarizingDouble(fault -> fault.window().getSeconds())))
+        .entrySet()
+        .stream()
+        .map(kind ->
+            "The leader saw a worker %s %d times, for %.1f s on average and at most %.1f s."
+                .formatted(
+                    kind.getKey(),
+                    kind.getValue().getCount(),
+                    kind.getValue().getAverage(),
+                    kind.getValue().getMax()))
+        .collect(Collectors.joining("\n"));
   }
 
   private String formatTasks() {
@@ -163,14 +190,7 @@ final class JobProfile {
                       workerCount,
                       formatTime(task.start())));
           cells.add(
-              formatTime(
-                  Phase.computeQuantile(
-                      trace.workers().values().stream()
-                          .map(worker -> worker.totals().get(entry.getKey()))
-                          .filter(Objects::nonNull)
-                          .map(total -> total.window().start())
-                          .toList(),
-                      0.9)));
+              formatTime(Phase.computeQuantile(trace.findStarts(entry.getKey()).values(), 0.9)));
           cells.addAll(formatEnds(task));
           cells.add(
               task.efforts().values().stream().mapToLong(Phase.Effort::taskCount).sum()

@@ -20,7 +20,7 @@ import java.util.zip.GZIPInputStream;
 /**
  * The output of {@code stagger job trace}, in epoch seconds.
  *
- * @param roundEnds when the leader first heard of each round count
+ * @param roundEnds when the leader first heard of each round count, and last of the count 0
  * @param iterationTaskSeconds the workers' own count of their task time while iterating
  * @param mergeSeconds the longest interval within which a thread's spans were merged
  */
@@ -60,7 +60,10 @@ record JobTrace(
     }
     NavigableMap<Long, Double> roundEnds = new TreeMap<>();
     for (JsonNode sample : metadata.path("progress")) {
-      roundEnds.putIfAbsent(sample.path("rounds").asLong(), origin + getSeconds(sample, "time"));
+      long roundCount = sample.path("rounds").asLong();
+      if (roundCount == 0 || !roundEnds.containsKey(roundCount)) {
+        roundEnds.put(roundCount, origin + getSeconds(sample, "time"));
+      }
     }
     if (!metadata.isMissingNode()) {
       addEvents(root.path("traceEvents"), origin, workers);
@@ -71,6 +74,18 @@ record JobTrace(
             .mapToDouble(event -> event.at("/args/computeSeconds").asDouble())
             .sum();
     return new JobTrace(workers, roundEnds, iterationTaskSeconds, mergeSeconds);
+  }
+
+  /** Returns when each worker began {@code task}. */
+  Map<String, Double> findStarts(TaskName task) {
+    Map<String, Double> starts = new HashMap<>();
+    workers.forEach((id, worker) -> {
+      TaskTotal total = worker.totals().get(task);
+      if (total != null) {
+        starts.put(id, total.window().start());
+      }
+    });
+    return starts;
   }
 
   /** Returns the share of the iteration's task time whose spans have reached the leader. */

@@ -14,10 +14,15 @@ import java.util.stream.IntStream;
 
 /** Derives a job's phases from the names of its tasks, so that it needs no list of them. */
 final class Phases {
+  static final String SEEDING_NAME = "seeding";
+
   /** Phases are no shorter than the samples that describe them, unless their stage is. */
   private static final double MIN_PHASE_SECONDS = 1;
 
-  private static final double MIN_NAMED_SHARE = 0.1;
+  /** Of the job's time for a phase, and of a stage's thread time for a task that ends one. */
+  private static final double MIN_PHASE_SHARE = 0.02;
+
+  private static final String ITERATE_STAGE = "iterate";
 
   /** The leader hears of a round's end with a heartbeat. */
   private static final int MAX_REPORT_DELAY_MILLIS = 600;
@@ -57,44 +62,76 @@ final class Phases {
   }
 
   /**
-   * Divides the job into consecutive phases. Each has the tasks of one stage that end together, and
-   * starts when 90% of the workers have ended the previous one. A task of a few workers ends none.
+   * Divides the job into consecutive phases, each from the 90% end of the previous one. A stage's
+   * first phase ends when its first major task begins. Each other has the tasks that end together.
    */
-  static List<Phase> listPhases(JobTrace trace, double jobStart) {
+  static List<Phase> listPhases(JobTrace trace, Window job) {
     Map<TaskName, Phase> tasks = listTasks(trace);
-    int widestCount =
-        tasks.values().stream().mapToInt(task -> task.efforts().size()).max().orElse(0);
-    tasks.values().removeIf(task -> 2 * task.efforts().size() < widestCount);
+    double minSeconds = Math.max(MIN_PHASE_SECONDS, MIN_PHASE_SHARE * job.getSeconds());
     List<Phase> phases = new ArrayList<>();
-    List<Map.Entry<TaskName, Phase>> entries = List.copyOf(tasks.entrySet());
-    int firstIndex = 0;
-    for (int index = 1; index <= entries.size(); index++) {
-      Map.Entry<TaskName, Phase> first = entries.get(firstIndex);
-      if (index == entries.size()
-          || !entries.get(index).getKey().stage().equals(first.getKey().stage())
-          || entries.get(index).getValue().getEnd(0.9)
-              > first.getValue().getEnd(0.9) + MIN_PHASE_SECONDS) {
-        phases.add(
-            mergeTasks(
-                first.getKey().stage(),
-                phases.isEmpty() ? jobStart : phases.getLast().getEnd(0.9),
-                entries.subList(firstIndex, index).stream().map(Map.Entry::getValue).toList()));
-        firstIndex = index;
+    for (String stage : tasks.keySet().stream().map(TaskName::stage).distinct().toList()) {
+      List<Phase> stageTasks = selectStage(tasks, stage);
+      double busySeconds = stageTasks.stream().mapToDouble(Phase::sumBusySeconds).sum();
+      List<Phase> remaining = new ArrayList<>(stageTasks);
+      remaining.removeIf(task -> task.sumBusySeconds() < MIN_PHASE_SHARE * busySeconds);
+      // While iterating, flushes precede the first sweep.
+      Comparator<Phase> order =
+          stage.equals(ITERATE_STAGE)
+              ? Comparator.comparingDouble(task -> -task.sumBusySeconds())
+              : Comparator.comparingDouble(Phase::start);
+      remaining.stream()
+          .min(order)
+          .ifPresent(first ->
+              phases.add(
+                  createStartPhase(
+                      trace, new TaskName(stage, first.name()), findNextStart(phases, job))));
+      while (!remaining.isEmpty()) {
+        double limit = remaining.getFirst().getEnd(0.9) + minSeconds;
+        List<Phase> merged =
+            remaining.stream().takeWhile(task -> task.getEnd(0.9) <= limit).toList();
+        phases.add(mergeTasks(stage, findNextStart(phases, job), merged));
+        remaining.subList(0, merged.size()).clear();
       }
     }
     return phases;
   }
 
+  private static List<Phase> selectStage(Map<TaskName, Phase> tasks, String stage) {
+    return tasks.entrySet().stream()
+        .filter(task -> task.getKey().stage().equals(stage))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private static double findNextStart(List<Phase> phases, Window job) {
+    return phases.isEmpty()
+        ? job.start()
+        : Math.max(phases.getLast().start(), phases.getLast().getEnd(0.9));
+  }
+
+  /** Omits the workers that joined after the median one had begun {@code task}. */
+  private static Phase createStartPhase(JobTrace trace, TaskName task, double start) {
+    Map<String, Effort> efforts = new HashMap<>();
+    trace.findStarts(task).forEach((id, time) -> efforts.put(id, new Effort(time, 0, 0)));
+    var phase = new Phase(task.stage() + ": before " + task.name(), start, efforts);
+    double medianEnd = phase.getEnd(0.5);
+    trace
+        .workers()
+        .forEach((id, worker) -> {
+          if (worker.totals().values().stream()
+              .allMatch(total -> total.window().start() > medianEnd)) {
+            efforts.remove(id);
+          }
+        });
+    return phase;
+  }
+
   private static Phase mergeTasks(String stage, double start, List<Phase> tasks) {
-    double busySeconds = tasks.stream().mapToDouble(Phase::sumBusySeconds).sum();
     Map<String, Effort> efforts = new HashMap<>();
     tasks.forEach(task ->
         task.efforts().forEach((id, effort) -> efforts.merge(id, effort, Effort::addEffort)));
     String names =
         tasks.stream()
-            .filter(task ->
-                task.sumBusySeconds()
-                    >= Math.min(MIN_NAMED_SHARE, 0.5 / tasks.size()) * busySeconds)
             .sorted(Comparator.comparingDouble(Phase::sumBusySeconds).reversed())
             .limit(3)
             .map(Phase::name)
@@ -102,12 +139,13 @@ final class Phases {
     return new Phase(stage + ": " + names, start, efforts);
   }
 
-  /** Returns the rounds of a job with exact rounds. A worker ends one with its main task. */
+  /**
+   * Returns the rounds of a job with exact rounds, of which round 0 is the seeding. A worker ends
+   * one with its main task.
+   */
   static List<Phase> listRounds(JobTrace trace) {
     Phase mainTask =
-        listTasks(trace).entrySet().stream()
-            .filter(task -> task.getKey().stage().equals("iterate"))
-            .map(Map.Entry::getValue)
+        selectStage(listTasks(trace), ITERATE_STAGE).stream()
             .max(Comparator.comparingDouble(Phase::sumBusySeconds))
             .orElse(null);
     if (mainTask == null) {
@@ -125,7 +163,7 @@ final class Phases {
                     .toList()));
     List<Phase> rounds = new ArrayList<>();
     double start = mainTask.start();
-    for (Map.Entry<Long, Double> report : trace.roundEnds().tailMap(1L, true).entrySet()) {
+    for (Map.Entry<Long, Double> report : trace.roundEnds().entrySet()) {
       double end = findQuietestTime(windows, start, report.getValue());
       Map<String, Effort> efforts = new HashMap<>();
       var round = new Window(start, end);
@@ -138,7 +176,9 @@ final class Phases {
                       new Effort(Math.min(span.end(), end), span.getOverlap(round), 0),
                       Effort::addEffort)));
       if (!efforts.isEmpty()) {
-        rounds.add(new Phase("round " + report.getKey(), start, efforts));
+        rounds.add(
+            new Phase(
+                report.getKey() == 0 ? SEEDING_NAME : "round " + report.getKey(), start, efforts));
         start = end;
       }
     }

@@ -9,13 +9,20 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Explains why workers ended a phase after 90% of the others, by comparing them with the median.
  */
 record TailCauses(JobTrace trace, WorkerUsage usage, Phase phase) {
   private static final double MIN_RATIO = 1.15;
-  private static final double MIN_SLOWED_SHARE = 0.1;
+
+  /** A cause counts if it covers this share of the time before a worker's end. */
+  private static final double MIN_SHARE = 0.15;
+
+  /** That time is this multiple of the worker's delay, within the phase. */
+  private static final double WINDOW_FACTOR = 4;
+
   private static final int DETAILED_WORKER_COUNT = 3;
 
   /** Ratios are to the median worker. */
@@ -77,15 +84,26 @@ record TailCauses(JobTrace trace, WorkerUsage usage, Phase phase) {
 
   private Finding explainWorker(
       String id, Effort effort, double busyRatio, double taskRatio, double probeRatio) {
-    var window = new Window(Math.min(phase.start(), phase.getEnd(0)), effort.end());
+    double lateSeconds = effort.end() - phase.getEnd(0.5);
+    var window =
+        new Window(
+            Math.max(
+                Math.min(phase.start(), phase.getEnd(0)),
+                effort.end() - Math.max(1, WINDOW_FACTOR * lateSeconds)),
+            effort.end());
     List<Sample> samples = usage.listSamples(id);
     double slowedShare =
         WorkerUsage.computeMean(samples, window, sample -> sample.getLevel(Condition.SLOWED));
+    Map<CoreUse, Double> shares = usage.computeShares(samples, window, Map.of());
     String cause;
     if (hasFault(id, window)) {
       cause = "fault";
-    } else if (slowedShare >= MIN_SLOWED_SHARE) {
+    } else if (slowedShare >= MIN_SHARE) {
       cause = "slowed by the schedule";
+    } else if (shares.getOrDefault(CoreUse.STEAL, 0.0) >= MIN_SHARE) {
+      cause = "cores stolen by the host";
+    } else if (sumEpisodeSeconds(id, "paused", window) >= MIN_SHARE * window.getSeconds()) {
+      cause = "unresponsive";
     } else if (busyRatio < MIN_RATIO) {
       cause = "waiting";
     } else if (taskRatio < MIN_RATIO && probeRatio >= MIN_RATIO) {
@@ -96,26 +114,32 @@ record TailCauses(JobTrace trace, WorkerUsage usage, Phase phase) {
     return new Finding(
         id,
         cause,
-        effort.end() - phase.getEnd(0.5),
+        lateSeconds,
         slowedShare * window.getSeconds(),
         busyRatio,
         taskRatio,
         probeRatio,
-        usage.computeShares(samples, window, Map.of()));
+        shares);
   }
 
   /** A worker that has joined during the window replaces a lost one. */
   private boolean hasFault(String id, Window window) {
     List<Sample> samples = usage.listSamples(id);
-    JobTrace.Worker worker = trace.workers().get(id);
-    return (worker != null
-            && worker.faults().stream().anyMatch(fault -> fault.window().getOverlap(window) > 0))
+    return sumEpisodeSeconds(id, "lost", window) > 0
         || (!samples.isEmpty() && samples.getFirst().window().start() > window.start())
         || WorkerUsage.computeMean(
                 samples,
                 window,
                 sample -> sample.getLevel(Condition.NOTICED) + sample.getLevel(Condition.LOST))
             > 0;
+  }
+
+  private double sumEpisodeSeconds(String id, String name, Window window) {
+    return Stream.ofNullable(trace.workers().get(id))
+        .flatMap(worker -> worker.faults().stream())
+        .filter(fault -> fault.name().equals(name))
+        .mapToDouble(fault -> fault.window().getOverlap(window))
+        .sum();
   }
 
   private double getProbeMicros(String id) {

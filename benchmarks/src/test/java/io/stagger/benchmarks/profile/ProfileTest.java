@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** Workers of two cores parse from time 0, and then all build from 30 to 40 s. */
 class ProfileTest {
+  private static final Window JOB = new Window(0, 40);
+
   private final Map<String, JobTrace.Worker> workers = new HashMap<>();
   private final List<Recording> recordings = new ArrayList<>();
 
@@ -25,10 +27,12 @@ class ProfileTest {
       addWorker("worker-" + index, index, index, 1, 100, "NORMAL");
     }
 
-    List<Phase> phases = Phases.listPhases(createTrace(Map.of()), 0);
+    List<Phase> phases = Phases.listPhases(createTrace(Map.of()), JOB);
 
-    assertThat(phases).extracting(Phase::name).containsExactly("import: parse", "import: build");
-    Phase parse = phases.getFirst();
+    assertThat(phases)
+        .extracting(Phase::name)
+        .containsExactly("import: before parse", "import: parse", "import: build");
+    Phase parse = phases.get(1);
     assertThat(List.of(parse.getEnd(0.5), parse.getEnd(0.9), parse.getEnd(1)))
         .containsExactly(10.0, 18.0, 20.0);
     assertThat(phases.getLast().getBody()).isEqualTo(new Window(18, 40));
@@ -39,8 +43,8 @@ class ProfileTest {
     addWorker("worker-early", 10, 10, 1, 100, "NORMAL");
     addWorker("worker-late", 20, 20, 1, 100, "NORMAL");
     JobTrace trace = createTrace(Map.of());
-    Phase parse = Phases.listPhases(trace, 0).getFirst();
-    var usage = new WorkerUsage(recordings, trace, new Window(0, 40));
+    Phase parse = Phases.listPhases(trace, JOB).get(1);
+    var usage = new WorkerUsage(recordings, trace, JOB);
 
     Map<CoreUse, Double> shares =
         usage.computeShares(usage.listSamples(), parse.getBody(), parse.efforts());
@@ -66,9 +70,7 @@ class ProfileTest {
 
     var causes =
         new TailCauses(
-            trace,
-            new WorkerUsage(recordings, trace, new Window(0, 40)),
-            Phases.listPhases(trace, 0).getFirst());
+            trace, new WorkerUsage(recordings, trace, JOB), Phases.listPhases(trace, JOB).get(1));
 
     assertThat(
             causes.listFindings().stream()
