@@ -46,3 +46,7 @@ Mean core-seconds of a machine in the first night:
 
 - **Kernels would be the gap.** The traces of `page-32` showed long tasks, but a span includes the collector's pauses. The import's spans had 226 thread-seconds, and its compute threads about 65 core-seconds.
 - **The protocol thread would limit k-means.** It used a tenth of a core.
+
+## Congestion control
+
+The machines default to BBR, whose pacing may slow the engine's bursts. Loopback cannot show that. Do CUBIC or Reno deliver a burst sooner, with and without CPU load? Four machines suffice.
