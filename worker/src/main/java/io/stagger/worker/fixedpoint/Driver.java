@@ -169,11 +169,12 @@ final class Driver
   }
 
   private void startEpoch(Epoch epoch) {
+    boolean keepsChanges = epoch.getGeneration() == links.getEpoch().getGeneration();
     planner.setProgress(epoch.getProgress());
     links.startEpoch(epoch);
     board.startEpoch(epoch);
     board.setResidual(epoch.getResidual());
-    exchange.startEpoch();
+    exchange.startEpoch(keepsChanges);
     balancer.startEpoch();
     tree.startEpoch(epoch);
     writer.startEpoch(epoch);
@@ -229,11 +230,20 @@ final class Driver
         case CLAIMS, FRAME, DIRECTIVE, MOVE -> {
           if (isCurrent) {
             onCurrentMessage(sender, message, payload);
+          } else if (hasChangesOfEarlierStep(message)) {
+            inboxes.addFrame(message.getFrame(), payload, false);
           }
         }
         case BODY_NOT_SET -> {}
       }
     });
+  }
+
+  /** Hops continue across the steps of a barrier, which share their additive state. */
+  private boolean hasChangesOfEarlierStep(Message message) {
+    return message.hasFrame()
+        && message.getFrame().getCoveragesCount() == 0
+        && message.getEpochId() >= links.getEpoch().getGeneration();
   }
 
   private void onCurrentMessage(int sender, Message message, ByteBuffer payload) {

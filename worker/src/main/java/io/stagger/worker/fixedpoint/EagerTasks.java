@@ -3,7 +3,6 @@ package io.stagger.worker.fixedpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.stagger.transport.runtime.EventLoop;
-import io.stagger.worker.fixedpoint.unit.ExchangeMode;
 import io.stagger.worker.fixedpoint.unit.Outbox;
 import io.stagger.worker.fixedpoint.unit.Unit;
 import io.stagger.worker.fixedpoint.unit.UnitJob;
@@ -135,25 +134,18 @@ final class EagerTasks {
     return next != null;
   }
 
-  boolean hasSparseTasks() {
-    return job.getMode() == ExchangeMode.CHANGES;
-  }
-
   boolean isRunningSparseTask() {
     return sparseTaskCount > 0;
   }
 
   /** Starts one task for all units with urgent input, and returns whether there is such a unit. */
   boolean startSparseTasks() {
-    if (!hasSparseTasks()) {
-      return false;
-    }
     List<Outbox> outboxes = table.listOutboxes();
     List<HeldUnit> units = new ArrayList<>();
     List<SparseInput> inputs = new ArrayList<>();
     for (HeldUnit unit : table.listUnits()) {
       Inbox inbox = inboxes.getInbox(unit.index);
-      if (unit.isAvailable(HeldUnit.Phase.READY)
+      if (unit.acceptsHop(links.getEpoch())
           && (inbox.hasUrgentChanges() || hasLocalInput(unit.getUnit(), outboxes))) {
         unit.isBusy = true;
         unit.hasProgress = true;

@@ -32,9 +32,6 @@ import org.slf4j.LoggerFactory;
  * starts the next epoch. No eager task waits for it.
  */
 final class EpochRoot {
-  /** A barrier's step is sparse while slow vertices have more than this share of the residual. */
-  private static final double MIN_SPARSE_SHARE = 0.15;
-
   private static final Logger LOG = LoggerFactory.getLogger(EpochRoot.class);
 
   /** Only constant aggregates converge under any delay. */
@@ -52,7 +49,6 @@ final class EpochRoot {
     double taskResidual;
     @Nullable UnitTotals taskTotals;
     boolean needsExactEpochs;
-    boolean needsSparseTasks;
 
     Round(Epoch epoch, long startNanos) {
       this.epoch = epoch;
@@ -151,15 +147,15 @@ final class EpochRoot {
       }
       case TASKS -> {
         UnitTotals sum = requireNonNull(totals);
-        double residual = sum.residual() * Convergence.computeResidualFactor(planner.getProgress());
+        // The balances have different ages, so their sum can be negative.
+        double taskResidual = Math.abs(sum.residual());
+        double residual = taskResidual * Convergence.computeResidualFactor(planner.getProgress());
         computeCertificate(
             new UnitTotals(residual, sum.aggregates(), sum.depth()),
             estimate -> {
               target.taskEstimate = OptionalDouble.of(estimate.errorBound());
-              target.taskResidual = sum.residual();
+              target.taskResidual = taskResidual;
               target.taskTotals = sum;
-              target.needsSparseTasks =
-                  report.getUrgentResidual() > MIN_SPARSE_SHARE * sum.residual();
               finishStep(target);
             });
       }
@@ -437,10 +433,6 @@ final class EpochRoot {
     Epoch.Builder next = planner.planNextEpoch(content, kind, planner.chooseExcludedSlots());
     if (target.needsExactEpochs) {
       next.setSchedule(Epoch.Schedule.EXACT);
-    }
-    if (content == Epoch.Content.CHANGES) {
-      next.setHasSparseTasks(target.needsSparseTasks)
-          .setSendsUrgentChanges(target.epoch.getHasSparseTasks());
     }
     if (target.taskTotals != null) {
       planner.simplifyStep(next, target.taskTotals);

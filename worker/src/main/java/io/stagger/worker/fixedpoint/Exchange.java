@@ -141,11 +141,12 @@ final class Exchange {
         Math.ceilDiv(executor.getThreadCount(), grid.listSlots(grid.getLocalGroup()).length - 1);
   }
 
-  void startEpoch() {
+  /** With {@code keepsChanges}, the new epoch continues the additive state. */
+  void startEpoch(boolean keepsChanges) {
     lanes.values().forEach(lane -> lane.batches.clear());
     batchCount = 0;
     changeFrameCount = 0;
-    inboxes.clearSections();
+    inboxes.clearSections(keepsChanges);
   }
 
   /** A new worker of {@code slot} has none of the lists. */
@@ -220,11 +221,9 @@ final class Exchange {
                 Comparator.comparingInt(lane ->
                     Math.floorMod(lane.peer - grid.getLocalSlot() - 1, grid.getSlotCount())))
             .toList();
-    // Urgent changes take less time than the start of a task.
-    int laneCount = links.getEpoch().getSendsUrgentChanges() ? ready.size() : 1;
     return startFlushes(
         ready.stream()
-            .limit(laneCount)
+            .limit(1)
             .map(lane -> planCountedFlush(lane, readyUnits.getOrDefault(lane, IntList.of())))
             .toList());
   }
@@ -334,9 +333,6 @@ final class Exchange {
    * Starts one task for all lanes with urgent changes, and returns whether there is such a lane.
    */
   boolean startUrgentFlush(long hopNanos) {
-    if (job.getMode() != ExchangeMode.CHANGES) {
-      return false;
-    }
     Routes routes = updateLaneUnits();
     List<Outbox> outboxes = table.listOutboxes();
     for (Lane lane : lanes.values()) {
@@ -529,7 +525,11 @@ final class Exchange {
             forward.combiner() == null ? 0 : forward.combiner().getPendingChange();
       }
     }
-    if (epochId != links.getEpoch().getId() || (result.sections() == null && !isCounted)) {
+    boolean isCurrent =
+        isCounted
+            ? epochId == links.getEpoch().getId()
+            : plan.flush().generation() == links.getEpoch().getGeneration();
+    if (!isCurrent || (result.sections() == null && !isCounted)) {
       return;
     }
     ByteBuffer payload = requireNonNullElse(result.sections(), ByteBuffer.allocate(0));

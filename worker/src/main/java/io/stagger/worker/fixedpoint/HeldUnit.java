@@ -3,6 +3,7 @@ package io.stagger.worker.fixedpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.stagger.storage.BlockContent;
+import io.stagger.worker.fixedpoint.proto.Epoch;
 import io.stagger.worker.fixedpoint.proto.UnitStatus;
 import io.stagger.worker.fixedpoint.unit.SourceIndex;
 import io.stagger.worker.fixedpoint.unit.Unit;
@@ -113,8 +114,19 @@ final class HeldUnit {
 
   /** Returns whether a task of {@code expectedPhase} can start now. */
   boolean isAvailable(Phase expectedPhase) {
+    return phase == expectedPhase && isIdle();
+  }
+
+  /** Returns whether a sparse task can start now. Its unit needs the inbound sums of the epoch. */
+  boolean acceptsHop(Epoch epoch) {
+    boolean hasInboundSums =
+        phase.compareTo(Phase.READY) >= 0
+            || (phase == Phase.PUBLISHED && epoch.getContent() == Epoch.Content.CHANGES);
+    return hasInboundSums && isIdle();
+  }
+
+  private boolean isIdle() {
     return isOwned()
-        && phase == expectedPhase
         && !isBusy
         && !isRequested
         && hasValues

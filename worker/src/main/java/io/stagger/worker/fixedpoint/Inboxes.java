@@ -52,11 +52,13 @@ final class Inboxes {
     return getInbox(unit).takeCounted();
   }
 
-  /** Drops all sections, and keeps the lists. */
-  void clearSections() {
+  /** Drops the sections of the counted exchange, and the others unless it {@code keepsChanges}. */
+  void clearSections(boolean keepsChanges) {
     for (int unit : listUnits()) {
       takeCounted(unit);
-      getInbox(unit).takeChanges();
+      if (!keepsChanges) {
+        getInbox(unit).takeChanges();
+      }
     }
   }
 

@@ -80,7 +80,6 @@ final class ReportTree {
           .setToken(sum.getToken() + report.getToken())
           .setExchangeBytes(sum.getExchangeBytes() + report.getExchangeBytes())
           .setCertificateBytes(sum.getCertificateBytes() + report.getCertificateBytes())
-          .setUrgentResidual(sum.getUrgentResidual() + report.getUrgentResidual())
           .putAllTotals(report.getTotalsMap())
           .addAllEntries(report.getEntriesList());
     }

@@ -206,13 +206,15 @@ final class Scheduler {
       return true;
     }
     // Changes follow this worker's own part of the counted exchange.
-    if (!isEager()
-        || runner.isAwaitingCertificate()
-        || !table.hasReached(HeldUnit.Phase.PUBLISHED)) {
+    if (runner.isAwaitingCertificate() || !table.hasReached(HeldUnit.Phase.PUBLISHED)) {
       return false;
     }
     if (startHop(computeHopNanos(1))) {
       return true;
+    }
+    if (!isEager()) {
+      isIdle = !runner.startStepTask();
+      return !isIdle || startHop(getHopNanos());
     }
     long flushNanos = computeInterval(flushesPerStep);
     int laneCount =
@@ -229,7 +231,7 @@ final class Scheduler {
     }
     long hopNanos = getHopNanos();
     // Without sparse tasks, every change is urgent.
-    long minFlushNanos = tasks.hasSparseTasks() ? flushNanos : hopNanos;
+    long minFlushNanos = runner.hasHops() ? flushNanos : hopNanos;
     return startHop(hopNanos)
         || (reductions.tryAcquire(hopNanos) && tasks.startReduction())
         || (idleFlushes.tryAcquire(minFlushNanos / 2)
@@ -237,6 +239,9 @@ final class Scheduler {
   }
 
   private boolean startHop(long intervalNanos) {
+    if (!runner.hasHops()) {
+      return false;
+    }
     if (!hasNewUrgentChanges && sparseTasks.tryAcquire(intervalNanos) && tasks.startSparseTasks()) {
       return true;
     }

@@ -180,22 +180,35 @@ final class UnitRunner {
     } else if (kind == Report.Kind.RESIDUAL) {
       exchange.takeByteCounts(report);
     } else {
-      // The changes of a barrier's step are still in the outboxes.
-      int unit = Collections.min(report.getTotalsMap().keySet());
-      Totals totals = report.getTotalsOrThrow(unit);
-      report.putTotals(
-          unit, totals.toBuilder().setResidual(totals.getResidual() + sumUnsentChanges()).build());
-      report.setUrgentResidual(
-          table.listOutboxes().stream().mapToDouble(Outbox::getUrgentChange).sum());
+      addPendingResidual(report);
     }
     tree.sendReport(epoch, report.setKind(kind));
+  }
+
+  /** A barrier's step leaves its changes in the outboxes, and hops continue after its tasks. */
+  private void addPendingResidual(Report.Builder report) {
+    int firstUnit = Collections.min(report.getTotalsMap().keySet());
+    Totals totals = report.getTotalsOrThrow(firstUnit);
+    double residual = totals.getResidual() + sumUnsentChanges();
+    if (hasHops()) {
+      double reported =
+          report.getTotalsMap().values().stream().mapToDouble(Totals::getResidual).sum();
+      residual = totals.getResidual() - reported + estimateResidual() + links.getBalance();
+    }
+    report.putTotals(firstUnit, totals.toBuilder().setResidual(residual).build());
+  }
+
+  /** Returns whether urgent changes are pushed and sent in this epoch. */
+  boolean hasHops() {
+    return job.getMode() == ExchangeMode.CHANGES
+        && links.getEpoch().getSchedule() != Epoch.Schedule.EXACT;
   }
 
   private List<Outlet> takeOutlets(Epoch epoch) {
     if (epoch.getContent() == Epoch.Content.TOTALS) {
       return Outlet.listOutlets(totalsOutboxes, outbox -> (units, _) -> outbox.listSections(units));
     }
-    return epoch.getSendsUrgentChanges() ? table.listUrgentOutlets() : table.listOutlets();
+    return table.listOutlets();
   }
 
   private void addToReport(Report.Kind kind, HeldUnit unit, UnitTotals totals, long token) {
@@ -222,12 +235,15 @@ final class UnitRunner {
         return true;
       }
     }
-    if (epoch.getSchedule() != Epoch.Schedule.EAGER && !awaitsCertificate) {
-      for (HeldUnit unit : table.listUnits()) {
-        if (unit.isAvailable(HeldUnit.Phase.READY)) {
-          runTask(unit, null, _ -> {});
-          return true;
-        }
+    return false;
+  }
+
+  /** Starts a unit's one task of a BARRIER or EXACT epoch, and returns whether there was one. */
+  boolean startStepTask() {
+    for (HeldUnit unit : table.listUnits()) {
+      if (unit.isAvailable(HeldUnit.Phase.READY)) {
+        runTask(unit, null, _ -> {});
+        return true;
       }
     }
     return false;
@@ -312,12 +328,8 @@ final class UnitRunner {
     boolean isExact = links.getEpoch().getSchedule() == Epoch.Schedule.EXACT;
     UnitTotals knownTotals = requireNonNull(isExact ? publishedTotals : board.findGlobalTotals());
     boolean isConstant = board.hasConstantTotals();
-    boolean isSparse = links.getEpoch().getHasSparseTasks();
-    UnitTotals lastTotals = unit.totals;
     boolean needsDenseTask =
-        !isSparse
-            && (inboxes.isCongested()
-                || !Arrays.equals(unit.usedAggregates, knownTotals.aggregates()));
+        inboxes.isCongested() || !Arrays.equals(unit.usedAggregates, knownTotals.aggregates());
     // With any other residual, the unit decides whether a sparse task is enough.
     double residual = needsDenseTask ? 0 : board.getResidual();
 
@@ -341,22 +353,17 @@ final class UnitRunner {
                       reduction == null || isConstant ? null : reduction.global(), knownTotals)
                   .aggregates();
           parcels.forEach(parcel -> opened.queueSection(parcel.unpackFor(opened)));
-          UnitTotals totals;
-          if (isSparse) {
-            opened.runSparseTask(residual, outboxes, outbox);
-            totals = requireNonNull(lastTotals);
-          } else if (isExact) {
-            totals = opened.sweepTotals(aggregates);
-          } else {
-            totals = opened.runTask(aggregates, residual, outboxes, outbox);
-          }
+          UnitTotals totals =
+              isExact
+                  ? opened.sweepTotals(aggregates)
+                  : opened.runTask(aggregates, residual, outboxes, outbox);
           long work = opened.getLastWork();
           Backups.Content backup =
               needsBackup ? Backups.encodeValues(job, opened.copyValues()) : null;
           return new TaskResult(totals, work, opened.getPendingChange(), null, backup, reduction);
         },
         (result, nanos) -> {
-          if (isExact || (!isSparse && result.work() >= opened.getDenseWork())) {
+          if (isExact || result.work() >= opened.getDenseWork()) {
             meter.recordTask(SpeedMeter.DENSE_CLASS, result.work(), nanos);
             unit.usedAggregates = knownTotals.aggregates();
           }
