@@ -211,6 +211,7 @@ final class Driver
   }
 
   void onMessage(int sender, Message message, ByteBuffer payload) {
+    links.recordArrival(sender, message);
     // The message must be handled before any task or transition of the epoch that it starts.
     handleEvent(() -> {
       if (message.hasEpoch() && message.getEpochId() > links.getEpoch().getId()) {

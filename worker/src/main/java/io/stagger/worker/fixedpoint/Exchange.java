@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -332,7 +333,7 @@ final class Exchange {
   /**
    * Starts one task for all lanes with urgent changes, and returns whether there is such a lane.
    */
-  boolean startUrgentFlush(long hopNanos) {
+  boolean startUrgentFlush(long hopNanos, LongConsumer onDuration) {
     Routes routes = updateLaneUnits();
     List<Outbox> outboxes = table.listOutboxes();
     for (Lane lane : lanes.values()) {
@@ -356,7 +357,7 @@ final class Exchange {
         plans.add(planUrgentFlush(lane));
       }
     }
-    return startFlushes(plans);
+    return startFlushes(plans, onDuration);
   }
 
   private double computeLaneResidual(int laneCount) {
@@ -480,6 +481,10 @@ final class Exchange {
   }
 
   private boolean startFlushes(List<Plan> plans) {
+    return startFlushes(plans, _ -> {});
+  }
+
+  private boolean startFlushes(List<Plan> plans, LongConsumer onDuration) {
     if (plans.isEmpty()) {
       return false;
     }
@@ -488,11 +493,12 @@ final class Exchange {
     encodingCount++;
     double change = plans.stream().mapToDouble(Plan::change).sum();
     encodingChange += change;
-    executor.submitTask(
+    executor.submitTimedTask(
         TaskExecutor.Priority.NORMAL,
         "flush",
         () -> plans.stream().map(plan -> plan.flush().encodeFrame()).toList(),
-        results -> {
+        (results, nanos) -> {
+          onDuration.accept(nanos);
           encodingChange = --encodingCount == 0 ? 0 : encodingChange - change;
           board.markChanged();
           for (int index = 0; index < plans.size(); index++) {

@@ -38,6 +38,7 @@ final class Links {
 
   private final int[] pendingAcknowledgements;
   private final Runnable onWritable;
+  private final RoundTripMeter roundTrips;
 
   private Epoch epoch = Epoch.getDefaultInstance();
   private @Nullable Routes routes;
@@ -64,6 +65,7 @@ final class Links {
     Arrays.fill(lastSendNanos, loop.nanoTime());
     unconfirmedBytes = new long[sentEpochIds.length];
     pendingAcknowledgements = new int[sentEpochIds.length];
+    roundTrips = new RoundTripMeter(sentEpochIds.length);
   }
 
   Epoch getEpoch() {
@@ -77,6 +79,15 @@ final class Links {
 
   void resetSlot(int slot) {
     sentEpochIds[slot] = -1;
+    roundTrips.resetSlot(slot);
+  }
+
+  void recordArrival(int sender, Message message) {
+    roundTrips.recordArrival(sender, message, loop.nanoTime());
+  }
+
+  long getRoundTripNanos() {
+    return roundTrips.getMeanNanos();
   }
 
   /** Counts a message with {@code change}: {@code sign} is 1 if it is sent, and -1 if received. */
@@ -102,6 +113,7 @@ final class Links {
       }
       board.attachStatus(peer, message);
       lastSendNanos[peer] = loop.nanoTime();
+      roundTrips.addTimestamps(peer, message, lastSendNanos[peer]);
     }
     channel.send(peer, message.build(), payload, onDelivered);
   }

@@ -20,17 +20,14 @@ final class Scheduler {
   /** With less work for each link, frames are mostly fixed cost, and that rate is halved. */
   private static final long MIN_BLOCK_BYTES_PER_LINK = 1 << 20;
 
-  /**
-   * Slow vertices need about 70 hops while the others need 11 steps, and a change waits for two
-   * hops on its way. A step has as many as its work pays for, within these limits.
-   */
-  private static final int MIN_HOPS_PER_STEP = 4;
+  /** Slow vertices need about 70 hops while the others need 11 steps, and a change waits for two. */
+  private static final int DEFAULT_HOPS_PER_STEP = 24;
 
-  private static final int MAX_HOPS_PER_STEP = 24;
-  private static final long BLOCK_BYTES_PER_HOP_FRAME = 1 << 17;
+  /** A worker whose pushes and urgent flushes take longer slows its hops, and so its senders. */
+  private static final double MAX_SPARSE_TIME_SHARE = 0.5;
 
-  /** A worker whose sparse tasks fall behind slows its hops, and with them its senders. */
-  private static final double MAX_SPARSE_TIME_SHARE = 0.25;
+  /** A worker whose messages queue slows them too. Faster hops would only lengthen the queues. */
+  private static final double MIN_ROUND_TRIPS_PER_HOP = 2;
 
   private static final double SPARSE_TIME_DECAY = 0.8;
 
@@ -83,6 +80,7 @@ final class Scheduler {
   private double flushCredit;
 
   private double sparseNanos;
+  private double urgentFlushNanos;
   private long eventCount;
 
   /** Whether no unit needed a dense task when a thread was last free. */
@@ -122,14 +120,7 @@ final class Scheduler {
             switches, "flushes-per-step", DEFAULT_FLUSHES_PER_STEP / divisor, 1, 64);
     hopsPerStep =
         TuningSwitches.parseCount(
-            switches,
-            "hops-per-step",
-            Math.clamp(
-                blockBytesPerLink / BLOCK_BYTES_PER_HOP_FRAME,
-                MIN_HOPS_PER_STEP,
-                MAX_HOPS_PER_STEP),
-            1,
-            64);
+            switches, "hops-per-step", DEFAULT_HOPS_PER_STEP, 1, 64);
 
     sparseTasks = new Throttle();
     urgentFlushes = new Throttle();
@@ -153,8 +144,12 @@ final class Scheduler {
 
   /** The results of a sparse task are sent without delay. */
   void recordSparseTask(long nanos) {
-    sparseNanos += (1 - SPARSE_TIME_DECAY) * ((double) nanos - sparseNanos);
+    sparseNanos = addSample(sparseNanos, nanos);
     hasNewUrgentChanges = true;
+  }
+
+  private static double addSample(double meanNanos, long nanos) {
+    return meanNanos + (1 - SPARSE_TIME_DECAY) * ((double) nanos - meanNanos);
   }
 
   /** Returns the time in which this worker would now run the dense tasks of a step. */
@@ -172,9 +167,11 @@ final class Scheduler {
   }
 
   private long computeHopNanos(int rateFactor) {
-    long minNanos = (long) (sparseNanos / MAX_SPARSE_TIME_SHARE) / executor.getThreadCount();
+    long minNanos = (long) ((sparseNanos + urgentFlushNanos) / MAX_SPARSE_TIME_SHARE) / executor.getThreadCount();
     return Math.max(
-        computeInterval(hopsPerStep * rateFactor),
+        Math.max(
+            computeInterval(hopsPerStep * rateFactor),
+            (long) (MIN_ROUND_TRIPS_PER_HOP * (double) links.getRoundTripNanos())),
         Math.min(minNanos / rateFactor, estimateStepNanos()));
   }
 
@@ -250,7 +247,7 @@ final class Scheduler {
     }
     boolean isDue = urgentFlushes.tryAcquire(hasNewUrgentChanges ? 0 : intervalNanos);
     hasNewUrgentChanges = false;
-    return isDue && exchange.startUrgentFlush(intervalNanos);
+    return isDue && exchange.startUrgentFlush(intervalNanos, nanos -> urgentFlushNanos = addSample(urgentFlushNanos, nanos));
   }
 
   private void wakeUpIn(long delayNanos) {

@@ -68,6 +68,7 @@ class HandoverTest {
     long exchangeCount = runWithSlowWorker(fixture, SyncMode.SYNC_MODE_PARTIAL);
 
     assertThat(exchangeCount)
+        .isLessThanOrEqualTo(45)
         .isLessThanOrEqualTo(runWithSlowWorker(barrier, SyncMode.SYNC_MODE_BARRIER) + 2);
     assertThat(getDuration(fixture)).isLessThan(getDuration(barrier).multipliedBy(2).dividedBy(3));
   }
