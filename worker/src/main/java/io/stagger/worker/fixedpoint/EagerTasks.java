@@ -134,12 +134,18 @@ final class EagerTasks {
     return next != null;
   }
 
+  /** Returns whether the urgent input since the last hop should not wait for the next one. */
+  boolean hasDominantInput() {
+    return board.isDominant(inboxes.getNewUrgentChange());
+  }
+
   boolean isRunningSparseTask() {
     return sparseTaskCount > 0;
   }
 
   /** Starts one task for all units with urgent input, and returns whether there is such a unit. */
   boolean startSparseTasks() {
+    inboxes.clearNewUrgentChange();
     List<Outbox> outboxes = table.listOutboxes();
     List<HeldUnit> units = new ArrayList<>();
     List<SparseInput> inputs = new ArrayList<>();

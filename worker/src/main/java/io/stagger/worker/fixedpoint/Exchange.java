@@ -353,7 +353,7 @@ final class Exchange {
     for (Lane lane : lanes.values()) {
       if (lane.pendingChange > minChange
           && isWritable(lane)
-          && isDue(lane, lane.sendNanos, hopNanos)) {
+          && (board.isDominant(lane.pendingChange) || isDue(lane, lane.sendNanos, hopNanos))) {
         plans.add(planUrgentFlush(lane));
       }
     }

@@ -23,6 +23,7 @@ final class Inboxes {
   private final BitSet countedUnits = new BitSet();
 
   private final long maxQueuedBytes;
+  private double newUrgentChange;
 
   Inboxes(int unitCount, long memoryBytes) {
     inboxesByUnit = new Inbox[unitCount];
@@ -78,6 +79,7 @@ final class Inboxes {
         }
         getInbox(section.getUnit()).addSection(section, isCounted);
         change += isCounted ? 0 : section.getChange();
+        newUrgentChange += section.isUrgent() ? section.getChange() : 0;
       }
     }
     for (Coverage coverage : frame.getCoveragesList()) {
@@ -88,6 +90,15 @@ final class Inboxes {
       }
     }
     return change;
+  }
+
+  /** Returns the urgent change that has arrived since {@link #clearNewUrgentChange}. */
+  double getNewUrgentChange() {
+    return newUrgentChange;
+  }
+
+  void clearNewUrgentChange() {
+    newUrgentChange = 0;
   }
 
   double sumPendingChanges() {

@@ -20,11 +20,13 @@ final class Scheduler {
   /** With less work for each link, frames are mostly fixed cost, and that rate is halved. */
   private static final long MIN_BLOCK_BYTES_PER_LINK = 1 << 20;
 
-  /** Slow vertices need about 70 hops while the others need 11 steps, and a change waits for two. */
+  /**
+   * Slow vertices need about 70 hops while the others need 11 steps, and a change waits for two.
+   */
   private static final int DEFAULT_HOPS_PER_STEP = 24;
 
   /** A worker whose pushes and urgent flushes take longer slows its hops, and so its senders. */
-  private static final double MAX_SPARSE_TIME_SHARE = 0.5;
+  private static final double MAX_SPARSE_TIME_SHARE = 0.25;
 
   /** A worker whose messages queue slows them too. Faster hops would only lengthen the queues. */
   private static final double MIN_ROUND_TRIPS_PER_HOP = 2;
@@ -119,8 +121,7 @@ final class Scheduler {
         TuningSwitches.parseCount(
             switches, "flushes-per-step", DEFAULT_FLUSHES_PER_STEP / divisor, 1, 64);
     hopsPerStep =
-        TuningSwitches.parseCount(
-            switches, "hops-per-step", DEFAULT_HOPS_PER_STEP, 1, 64);
+        TuningSwitches.parseCount(switches, "hops-per-step", DEFAULT_HOPS_PER_STEP, 1, 64);
 
     sparseTasks = new Throttle();
     urgentFlushes = new Throttle();
@@ -167,7 +168,9 @@ final class Scheduler {
   }
 
   private long computeHopNanos(int rateFactor) {
-    long minNanos = (long) ((sparseNanos + urgentFlushNanos) / MAX_SPARSE_TIME_SHARE) / executor.getThreadCount();
+    long minNanos =
+        (long) ((sparseNanos + urgentFlushNanos) / MAX_SPARSE_TIME_SHARE)
+            / executor.getThreadCount();
     return Math.max(
         Math.max(
             computeInterval(hopsPerStep * rateFactor),
@@ -239,15 +242,18 @@ final class Scheduler {
     if (!runner.hasHops()) {
       return false;
     }
-    if (!hasNewUrgentChanges && sparseTasks.tryAcquire(intervalNanos) && tasks.startSparseTasks()) {
+    long delayNanos = tasks.hasDominantInput() ? 0 : intervalNanos;
+    if (!hasNewUrgentChanges && sparseTasks.tryAcquire(delayNanos) && tasks.startSparseTasks()) {
       return true;
     }
     if (tasks.isRunningSparseTask()) {
       return false;
     }
-    boolean isDue = urgentFlushes.tryAcquire(hasNewUrgentChanges ? 0 : intervalNanos);
+    boolean isDue = urgentFlushes.tryAcquire(hasNewUrgentChanges ? 0 : delayNanos);
     hasNewUrgentChanges = false;
-    return isDue && exchange.startUrgentFlush(intervalNanos, nanos -> urgentFlushNanos = addSample(urgentFlushNanos, nanos));
+    return isDue
+        && exchange.startUrgentFlush(
+            intervalNanos, nanos -> urgentFlushNanos = addSample(urgentFlushNanos, nanos));
   }
 
   private void wakeUpIn(long delayNanos) {

@@ -65,6 +65,9 @@ final class StatusBoard {
       double residual,
       double estimate) {}
 
+  /** Of a worker's mean residual. */
+  private static final double MIN_DOMINANT_SHARE = 0.25;
+
   private final Grid grid;
 
   /** Whether only a residual of 0 ends the job, so that the balances must match exactly. */
@@ -383,6 +386,11 @@ final class StatusBoard {
   /** Returns the latest finite residual of all workers, or 0 if there has been none. */
   double getResidual() {
     return finiteResidual;
+  }
+
+  /** Returns whether {@code change} is so large that only a few exist for each worker. */
+  boolean isDominant(double change) {
+    return finiteResidual > 0 && change > MIN_DOMINANT_SHARE * finiteResidual / grid.getSlotCount();
   }
 
   void setResidual(double residual) {
