@@ -177,6 +177,7 @@ final class EagerTasks {
         () -> pushResiduals(inputs, residual, outboxes),
         (_, nanos) -> {
           sparseTaskCount--;
+          table.markOutboxesChanged();
           for (HeldUnit unit : units) {
             unit.isBusy = false;
             if (epochId == links.getEpoch().getId() && Double.isFinite(unit.residual)) {

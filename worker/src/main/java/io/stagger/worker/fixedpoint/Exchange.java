@@ -159,17 +159,27 @@ final class Exchange {
     laneRoutes = null;
   }
 
+  private int getLaneIndex(int peer, int unit) {
+    return peer * lanesPerLink + unit % lanesPerLink;
+  }
+
   private Lane getLane(int peer, int unit) {
-    return lanes.computeIfAbsent(
-        peer * lanesPerLink + unit % lanesPerLink, _ -> new Lane(peer, loop.nanoTime()));
+    return lanes.computeIfAbsent(getLaneIndex(peer, unit), _ -> new Lane(peer, loop.nanoTime()));
   }
 
   private Map<Lane, IntList> groupUnitsByLane(IntUnaryOperator peerOfUnit) {
+    @Nullable IntList[] unitLists = new IntList[grid.getSlotCount() * lanesPerLink];
     Map<Lane, IntList> unitsByLane = new LinkedHashMap<>();
     for (int unit = 0; unit < grid.getUnitCount(); unit++) {
       int peer = peerOfUnit.applyAsInt(unit);
       if (peer >= 0) {
-        unitsByLane.computeIfAbsent(getLane(peer, unit), _ -> new IntArrayList()).add(unit);
+        IntList units = unitLists[getLaneIndex(peer, unit)];
+        if (units == null) {
+          units = new IntArrayList();
+          unitLists[getLaneIndex(peer, unit)] = units;
+          unitsByLane.put(getLane(peer, unit), units);
+        }
+        units.add(unit);
       }
     }
     return unitsByLane;
@@ -500,16 +510,21 @@ final class Exchange {
         (results, nanos) -> {
           onDuration.accept(nanos);
           encodingChange = --encodingCount == 0 ? 0 : encodingChange - change;
+          table.markOutboxesChanged();
           board.markChanged();
+          // All balances change before the first message, so the status is computed once.
+          List<Runnable> senders = new ArrayList<>();
           for (int index = 0; index < plans.size(); index++) {
-            sendFrame(plans.get(index), results.get(index), epochId);
+            finishFlush(plans.get(index), results.get(index), epochId, senders);
           }
+          senders.forEach(Runnable::run);
           onEvent.run();
         });
     return true;
   }
 
-  private void sendFrame(Plan plan, Flush.Result result, long epochId) {
+  /** Adds the actions that send the messages of {@code result} to {@code senders}. */
+  private void finishFlush(Plan plan, Flush.Result result, long epochId, List<Runnable> senders) {
     Lane lane = plan.lane();
     lane.isEncoding = false;
     if (!lanes
@@ -518,9 +533,10 @@ final class Exchange {
       return;
     }
     boolean isRemote = lane.peer != grid.getLocalSlot();
-    if (result.lists() != null) {
-      exchangeBytes += isRemote ? result.lists().remaining() : 0;
-      links.send(lane.peer, Message.newBuilder().setHasLists(true), result.lists(), null);
+    ByteBuffer lists = result.lists();
+    if (lists != null) {
+      exchangeBytes += isRemote ? lists.remaining() : 0;
+      senders.add(() -> links.send(lane.peer, Message.newBuilder().setHasLists(true), lists, null));
     }
     boolean isCounted = plan.frame().getCoveragesCount() > 0;
     boolean hasAllChanges = !isCounted && plan.flush().kind() == Flush.Kind.ALL_CHANGES;
@@ -550,14 +566,14 @@ final class Exchange {
     links.addToBalance(1, isCounted ? 0 : result.change());
     if (isCounted) {
       // An epoch has one counted exchange, which bounds these frames.
-      links.send(lane.peer, message, payload, null);
+      senders.add(() -> links.send(lane.peer, message, payload, null));
       return;
     }
     if (hasAllChanges && (grid.getGroupCount() == 1 || !grid.isInLocalGroup(lane.peer))) {
       changeFrameCount++;
     }
     lane.sendNanos = loop.nanoTime();
-    links.sendInWindow(lane.peer, message, payload);
+    senders.add(() -> links.sendInWindow(lane.peer, message, payload));
   }
 
   /** Returns the change that running tasks have taken from the inboxes and outboxes. */

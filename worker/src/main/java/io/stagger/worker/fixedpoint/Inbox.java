@@ -4,10 +4,10 @@ import io.stagger.worker.fixedpoint.unit.Relay;
 import io.stagger.worker.fixedpoint.unit.Section;
 import io.stagger.worker.fixedpoint.unit.TargetList;
 import io.stagger.worker.fixedpoint.unit.UnitJob;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What has arrived at this worker for one unit, which it runs, forwards or relays to. */
@@ -15,7 +15,7 @@ final class Inbox {
   /** The sections of the counted exchange from {@code unitCount} source units. */
   record Counted(List<Parcel> parcels, int unitCount, long token) {}
 
-  private final Map<Integer, TargetList> listsBySource = new TreeMap<>();
+  private final Int2ObjectMap<TargetList> listsBySource = new Int2ObjectOpenHashMap<>();
   private List<Parcel> changes = new ArrayList<>();
   private List<Parcel> urgentChanges = new ArrayList<>();
   private List<Parcel> counted = new ArrayList<>();

@@ -166,6 +166,9 @@ final class Links {
    * the time until the next one is due, if any is.
    */
   OptionalLong sendStatus(long hopNanos, boolean isStarting) {
+    for (int peer : board.listBlockedPeers()) {
+      send(peer, Message.newBuilder());
+    }
     int reducer = board.getRoutes().getRelay(epoch.getRoot());
     long minDelayNanos = Long.MAX_VALUE;
     for (int peer : listNeighbors()) {

@@ -15,12 +15,10 @@ import org.slf4j.LoggerFactory;
  * worker had sent. A wrong suspicion costs one global round.
  */
 final class Recovery {
-  /**
-   * A takeover costs about three steps and the tasks since a backup, so such a pause is awaited.
-   */
+  /** A takeover costs about five steps and the tasks since a backup, so such a pause is awaited. */
   private static final int MIN_SUSPICION_TICKS = 6;
 
-  private static final int SUSPICION_STEPS = 4;
+  private static final int SUSPICION_STEPS = 8;
 
   /** The delay then exceeds the leader's failure timeout. */
   private static final int MAX_DOUBLING_COUNT = 8;
@@ -125,8 +123,9 @@ final class Recovery {
     int doublingCount = planner.getProgress().getTakeoverCount();
     long delayTicks =
         Math.max(
-            MIN_SUSPICION_TICKS << doublingCount,
-            SUSPICION_STEPS * stepNanos / FailureDetector.TICK_INTERVAL.toNanos());
+                MIN_SUSPICION_TICKS,
+                SUSPICION_STEPS * stepNanos / FailureDetector.TICK_INTERVAL.toNanos())
+            << doublingCount;
     if (suspicionTicks <= delayTicks + rank) {
       return;
     }

@@ -23,6 +23,11 @@ final class SpeedMeter {
   /** Moving units away and back costs about this much, so a shorter slowdown is awaited. */
   private static final double MIN_LOST_STEPS = 0.5;
 
+  /** A unit on its standby has its own section for every unit, so many units make a move dearer. */
+  private static final double UNITS_PER_LOST_STEP = 1024;
+
+  private static final double MAX_FIRST_LOST_STEPS = 2;
+
   /** After a shorter slowdown, the next one must lose twice as much time. */
   private static final double MIN_SLOW_STEPS = 4;
 
@@ -45,6 +50,7 @@ final class SpeedMeter {
   private final StatusBoard board;
   private final int threadCount;
   private final long homeUnitCount;
+  private final double firstLostSteps;
   private final double[] classNanos = new double[CLASS_COUNT];
   private final double[] classWork = new double[CLASS_COUNT];
   private double actualNanos;
@@ -54,7 +60,7 @@ final class SpeedMeter {
   /** The thread time that this worker has lost since it last had the normal speed. */
   private double lostNanos;
 
-  private double minLostSteps = MIN_LOST_STEPS;
+  private double minLostSteps;
   private double slowNanos;
   private int sampleCount;
   private double taskNanos;
@@ -69,6 +75,9 @@ final class SpeedMeter {
         IntStream.of(grid.listUnits(grid.getLocalGroup()))
             .filter(unit -> grid.getHome(unit) == grid.getLocalSlot())
             .count();
+    firstLostSteps =
+        Math.clamp(grid.getUnitCount() / UNITS_PER_LOST_STEP, MIN_LOST_STEPS, MAX_FIRST_LOST_STEPS);
+    minLostSteps = firstLostSteps;
   }
 
   void recordTask(int taskClass, long work, long taskDurationNanos) {
@@ -80,7 +89,10 @@ final class SpeedMeter {
               nanos,
               Math.max(expected + MAX_DELAY_NANOS, expected * (MAX_RATIO_GROWTH + slowdown)));
     }
-    taskNanos += (taskNanos == 0 ? 1 : 1 - MIN_DECAY_PER_TASK) * (nanos - taskNanos);
+    // Other tasks stand for a dense one only until one has run.
+    if (taskClass == DENSE_CLASS || classWork[DENSE_CLASS] == 0) {
+      taskNanos += (taskNanos == 0 ? 1 : 1 - MIN_DECAY_PER_TASK) * (nanos - taskNanos);
+    }
     classNanos[taskClass] = MIN_DECAY_PER_TASK * classNanos[taskClass] + nanos;
     classWork[taskClass] = MIN_DECAY_PER_TASK * classWork[taskClass] + (double) work;
     if (expected == 0) {
@@ -106,7 +118,7 @@ final class SpeedMeter {
     if (slowdown < RECOVERY_THRESHOLD) {
       isSlow = false;
       boolean wasBrief = slowNanos < MIN_SLOW_STEPS * stepNanos;
-      minLostSteps = wasBrief ? Math.min(MIN_SLOW_STEPS, 2 * minLostSteps) : MIN_LOST_STEPS;
+      minLostSteps = wasBrief ? Math.min(MIN_SLOW_STEPS, 2 * minLostSteps) : firstLostSteps;
     }
   }
 

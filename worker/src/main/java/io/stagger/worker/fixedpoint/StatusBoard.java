@@ -83,6 +83,9 @@ final class StatusBoard {
   private final BitSet absentSlots = new BitSet();
   private final BitSet slowSlots = new BitSet();
 
+  /** The peers in other groups whose last status from this worker said that it is congested. */
+  private final BitSet blockedPeers = new BitSet();
+
   /** The status of each owned unit, and the local version at which it changed. */
   private final Map<Integer, Change> ownedUnits = new TreeMap<>();
 
@@ -158,6 +161,7 @@ final class StatusBoard {
   void resetSlot(int slot) {
     workers[slot] = WorkerStatus.getDefaultInstance();
     sentVersions[slot] = 0;
+    blockedPeers.clear(slot);
     absentSlots.set(slot);
     slowSlots.clear(slot);
     routes = null;
@@ -185,18 +189,24 @@ final class StatusBoard {
     setOwner(unit, grid.getOtherHolder(unit, grid.getLocalSlot()));
   }
 
+  /** Lists the peers in other groups that keep their changes for a congestion that has ended. */
+  int[] listBlockedPeers() {
+    return blockedPeers.isEmpty() || getWorkerStatus(grid.getLocalSlot()).getIsCongested()
+        ? new int[0]
+        : blockedPeers.stream().toArray();
+  }
+
   boolean hasUnsentStatus(int peer) {
     return sentVersions[peer] < (grid.isInLocalGroup(peer) ? localVersion : groupVersion);
   }
 
   /** Adds the statuses that {@code peer} does not have to {@code message}. */
   void attachStatus(int peer, Message.Builder message) {
-    if (!hasUnsentStatus(peer)) {
+    if (!hasUnsentStatus(peer) && !blockedPeers.get(peer)) {
       return;
     }
-    WorkerStatus status = getWorkerStatus(grid.getLocalSlot());
     if (grid.isInLocalGroup(peer)) {
-      message.setWorkerStatus(status);
+      message.setWorkerStatus(getWorkerStatus(grid.getLocalSlot()));
       for (Change change : ownedUnits.values()) {
         if (change.version() > sentVersions[peer]) {
           message.addUnitStatuses(change.status());
@@ -208,11 +218,14 @@ final class StatusBoard {
       if (getRoutes().getRelay(peer) == grid.getLocalSlot()) {
         message.setGroupStatus(createGroupStatus());
       }
+      // The last status is recent enough for these two fields.
+      WorkerStatus status = workers[grid.getLocalSlot()];
       message.setWorkerStatus(
           WorkerStatus.newBuilder()
               .setIsCongested(status.getIsCongested())
               .setHopNanos(status.getHopNanos()));
       sentVersions[peer] = groupVersion;
+      blockedPeers.set(peer, status.getIsCongested());
     }
   }
 
@@ -305,9 +318,11 @@ final class StatusBoard {
         status.addSlowSlots(slot);
       }
     }
-    movedUnits.stream()
-        .filter(unit -> grid.getUnitGroup(unit) == group)
-        .forEach(status::addMovedUnits);
+    for (int unit : grid.listUnits(group)) {
+      if (movedUnits.get(unit)) {
+        status.addMovedUnits(unit);
+      }
+    }
     UnitTotals totals = groupTotals[group];
     if (totals != null) {
       status.setTotals(TotalsCodec.encodeTotals(totals));

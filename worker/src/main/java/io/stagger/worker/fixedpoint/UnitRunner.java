@@ -189,7 +189,7 @@ final class UnitRunner {
   private void addPendingResidual(Report.Builder report) {
     int firstUnit = Collections.min(report.getTotalsMap().keySet());
     Totals totals = report.getTotalsOrThrow(firstUnit);
-    double residual = totals.getResidual() + sumUnsentChanges();
+    double residual = totals.getResidual() + table.sumUnsentChanges();
     if (hasHops()) {
       double reported =
           report.getTotalsMap().values().stream().mapToDouble(Totals::getResidual).sum();
@@ -438,6 +438,7 @@ final class UnitRunner {
             : verifiedOnFailure,
         (result, nanos) -> {
           unit.isBusy = false;
+          table.markOutboxesChanged();
           board.markChanged();
           if (epochId == links.getEpoch().getId()) {
             if (result.backup() != null) {
@@ -449,18 +450,10 @@ final class UnitRunner {
         });
   }
 
-  private double sumUnsentChanges() {
-    double sum = 0;
-    for (Outbox outbox : table.listOutboxes()) {
-      sum += outbox.getPendingChange();
-    }
-    return sum;
-  }
-
   /** Returns this worker's part of the global residual, which is infinite while it is unknown. */
   double estimateResidual() {
     double residual =
-        sumUnsentChanges() + inboxes.sumPendingChanges() + exchange.getEncodingChange();
+        table.sumUnsentChanges() + inboxes.sumPendingChanges() + exchange.getEncodingChange();
     boolean isBusy = exchange.isEncoding();
     for (HeldUnit unit : table.listUnits()) {
       residual += unit.owner == HeldUnit.Owner.OTHER ? 0 : unit.residual;

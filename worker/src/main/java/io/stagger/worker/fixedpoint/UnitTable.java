@@ -36,6 +36,9 @@ final class UnitTable {
   /** The outboxes for changes. That of a unit which has left keeps its rounding remainders. */
   private final Map<SourceIndex, Outbox> outboxes = new LinkedHashMap<>();
 
+  /** NaN if it is outdated. */
+  private double unsentChange;
+
   private long generation = -1;
   private boolean isExcluded;
 
@@ -112,6 +115,20 @@ final class UnitTable {
     return outboxes.computeIfAbsent(index, SourceIndex::createOutbox);
   }
 
+  /** A task that may have changed an outbox has ended. */
+  void markOutboxesChanged() {
+    unsentChange = Double.NaN;
+  }
+
+  /** Returns the change in all outboxes. A new sum takes a pass over all units for each outbox. */
+  double sumUnsentChanges() {
+    if (Double.isNaN(unsentChange)) {
+      unsentChange = 0;
+      outboxes.values().forEach(outbox -> unsentChange += outbox.getPendingChange());
+    }
+    return unsentChange;
+  }
+
   List<Outbox> listOutboxes() {
     return List.copyOf(outboxes.values());
   }
@@ -131,6 +148,7 @@ final class UnitTable {
       generation = epoch.getGeneration();
       outboxes.values().forEach(Outbox::clear);
       outboxes.clear();
+      markOutboxesChanged();
     }
     int localSlot = grid.getLocalSlot();
     BitSet excludedSlots = Grid.toBitSet(epoch.getExcludedSlotsList());

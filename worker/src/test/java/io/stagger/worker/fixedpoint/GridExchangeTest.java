@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stagger.simulation.SimulatedProcess;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.worker.fixedpoint.proto.Coverage;
+import io.stagger.worker.fixedpoint.proto.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -78,6 +79,32 @@ class GridExchangeTest {
 
     fixture.awaitCertifiedRanks();
     assertThat(links).hasSize(9 * 9);
+  }
+
+  /** A congested worker also tells the peers that get no regular status when it has space again. */
+  @Test
+  void directRoutesResumeAfterCongestion() {
+    TestGraph graph = TestGraph.generateWeb(1, 2000);
+    FixedPointFixture fixture = new FixedPointFixture(1, 9, 1, graph, 54, 1000);
+    fixture.spec.putTuning("direct-routes", "true");
+    Set<List<Integer>> blockedLinks = new HashSet<>();
+    Set<List<Integer>> resumedLinks = new HashSet<>();
+    fixture.filter =
+        (sender, receiver, message) -> {
+          List<Integer> link = List.of(sender, receiver);
+          if (sender / 3 != receiver / 3 && sender % 3 != receiver % 3) {
+            if (message.getWorkerStatus().getIsCongested()) {
+              blockedLinks.add(link);
+            } else if (message.getBodyCase() == Message.BodyCase.BODY_NOT_SET) {
+              resumedLinks.add(link);
+            }
+          }
+          return true;
+        };
+    fixture.startAttempt();
+
+    assertThat(fixture.awaitCertifiedRanks().getSummary().getGlobalRounds()).isOne();
+    assertThat(resumedLinks).isNotEmpty().isSubsetOf(blockedLinks);
   }
 
   @Test
