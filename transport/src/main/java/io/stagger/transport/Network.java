@@ -55,6 +55,13 @@ public interface Network {
   default void keepConnected(Map<Service, List<Peer>> peers) {}
 
   /**
+   * Repeats the control message {@code header} over the present connection to {@code target},
+   * whenever the event loop is too busy to send to it. This is a hint that prevents a false
+   * failure.
+   */
+  default void setBusySignal(Peer target, byte[] header) {}
+
+  /**
    * Opens a new connection to the address of {@code peer}, and reports once whether that
    * incarnation accepted it. A message proves less: it may use a connection that the peer opened.
    */

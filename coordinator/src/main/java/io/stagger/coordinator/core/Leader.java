@@ -163,6 +163,7 @@ public final class Leader {
         commits.onCopyResult(sender, message.getCopyResult());
       }
       case DIRECTORY_REPORT -> outputDeleter.recordReport(sender, message.getDirectoryReport());
+      case IS_BUSY -> sessions.recordBusySignal(sender.incarnation());
       case LEADERLESS_WORKER_COUNT -> {}
       case BODY_NOT_SET -> LOG.warn("ignoring an unknown control message from {}", sender);
     }

@@ -2,10 +2,17 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.simulation.SimulatedProcess;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
+import io.stagger.transport.Network;
+import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
+import io.stagger.transport.proto.WorkerMessage;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A destroyed machine closes no connection, so only its silence shows that it is gone. */
 class FailureTimeoutScenarioTest extends EphemeralScenario {
@@ -49,6 +56,33 @@ class FailureTimeoutScenarioTest extends EphemeralScenario {
     simulator.runFor(Duration.ofSeconds(4));
 
     assertThat(countDownWorkers()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 27, 31", "100, 55, 61"})
+  void aBusySignalPostponesAFailureWithinTheLongerTimeout(
+      int signalSeconds, int upSeconds, int downSeconds) {
+    startPools(POOL_COUNT, 2, 2);
+    long incarnation =
+        getState().getWorkers().listWorkers().iterator().next().getInfo().getIncarnation();
+    // This process stands for the worker's I/O thread.
+    var ioThread = new SimulatedProcess(simulator);
+    Network network = cluster.getNetwork().attach(ioThread, new Peer("io-thread", 0, incarnation));
+    byte[] signal = WorkerMessage.newBuilder().setIsBusy(true).build().toByteArray();
+    for (int second = 0; second < signalSeconds; second++) {
+      for (var coordinator : cluster.listCoordinators()) {
+        var target = new Peer(coordinator.getHost(), 0, Peer.ANY_INCARNATION);
+        ioThread.schedule(
+            Duration.ofSeconds(second), () -> network.send(target, Service.CONTROL, signal));
+      }
+    }
+
+    pauseWorkers(IntStream.of(0, 1));
+    simulator.runFor(Duration.ofSeconds(upSeconds));
+    assertThat(countDownWorkers()).isEqualTo(1);
+    simulator.runFor(Duration.ofSeconds(downSeconds - upSeconds));
+
+    assertThat(countDownWorkers()).isEqualTo(2);
   }
 
   private void pauseWorkers(IntStream indexes) {

@@ -7,6 +7,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Inbox inbox;
   private final Channel channel;
   private final Peer peer;
+  private final boolean isControl;
   private final Network.Receiver receiver;
   private final FrameReader reader = new FrameReader();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
@@ -48,12 +50,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       Inbox inbox,
       Channel channel,
       Peer peer,
+      Service service,
       Network.Receiver receiver) {
     super(ByteBuf.class);
     this.eventLoop = eventLoop;
     this.channel = channel;
     this.peer = peer;
     this.inbox = inbox;
+    isControl = service == Service.CONTROL;
     this.receiver = receiver;
   }
 
@@ -65,9 +69,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     this.link = link;
   }
 
-  /** Flushes after the current action, so that all of its messages share one system call. */
+  /**
+   * Flushes after the queued actions, so that all of their messages share one system call. A
+   * heartbeat does not wait for them if an I/O thread can send it.
+   */
   void scheduleFlush() {
-    if (flushScheduled.compareAndSet(false, true)) {
+    if (!flushScheduled.compareAndSet(false, true)) {
+      return;
+    }
+    if (isControl) {
+      eventLoop.executeOn(channel, this::flushFrames);
+    } else {
       eventLoop.execute(this::requestFlush);
     }
   }
@@ -76,7 +88,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     channel.close();
   }
 
-  private void requestFlush() {
+  /** Flushes without waiting for the actions that are queued on the event loop. Thread-safe. */
+  void requestFlush() {
     if (channel.eventLoop().inEventLoop()) {
       flushFrames();
     } else {
@@ -121,7 +134,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
           header.remaining() + payload.remaining(),
           () -> receiver.onMessage(peer, header.array(), payload));
     }
-    inbox.pauseIfFull(channel);
+    if (!isControl) {
+      inbox.pauseIfFull(channel);
+    }
   }
 
   @Override

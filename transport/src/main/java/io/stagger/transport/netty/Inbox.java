@@ -69,7 +69,7 @@ final class Inbox {
     resumedChannels.forEach(
         channel -> eventLoop.executeOn(channel, () -> channel.config().setAutoRead(true)));
     batch.forEach(eventLoop::runGuarded);
-    // Netty runs timers and polls the control sockets only once its task queue is empty.
+    // Netty runs timers only once its task queue is empty.
     eventLoop.schedule(Duration.ZERO, this::drainEvents);
   }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The send queue for one service at one address. A link is connected or connecting; when an attempt
  * to connect fails, the link and its queue are dropped, and the next message creates a new link.
  *
- * <p>The event loop calls every method but {@link #getSendableBytes} and {@link #pollFrame}, which
- * run on the connection's thread. The monitor guards the queue and the choice of the connection.
+ * <p>The event loop changes the link's state, and I/O threads take its frames. The monitor guards
+ * the queue and the choice of the connection.
  */
 final class Link {
   private static final long MAX_QUEUED_BYTES = 256 << 20;
@@ -45,6 +45,7 @@ final class Link {
 
   private final Set<Peer> unreportedExits = new LinkedHashSet<>();
   private long queuedBytes;
+  private long frameCount;
   private @Nullable Connection connection;
   private @Nullable Peer lastPeer;
   private boolean connecting;
@@ -56,6 +57,7 @@ final class Link {
   }
 
   synchronized void sendFrame(OutgoingFrame frame) {
+    frameCount++;
     if (connection != null && !isAddressedTo(frame, connection.getPeer())) {
       if (absentIncarnations.contains(frame.getTargetIncarnation())) {
         return;
@@ -65,16 +67,33 @@ final class Link {
       connection = null;
       suspect.close();
     }
-    if (queue.size() < MAX_QUEUED_FRAMES
-        && queuedBytes + frame.getRemainingBytes() <= MAX_QUEUED_BYTES) {
-      queue.add(frame);
-      queuedBytes += frame.getRemainingBytes();
-    }
+    enqueueFrame(frame);
     if (connection == null) {
       startConnecting();
     } else {
       connection.scheduleFlush();
     }
+  }
+
+  /** Sends {@code frame} and the queue without the event loop. Thread-safe. */
+  synchronized void sendIfConnected(OutgoingFrame frame) {
+    if (connection != null) {
+      enqueueFrame(frame);
+      connection.requestFlush();
+    }
+  }
+
+  private void enqueueFrame(OutgoingFrame frame) {
+    if (queue.size() < MAX_QUEUED_FRAMES
+        && queuedBytes + frame.getRemainingBytes() <= MAX_QUEUED_BYTES) {
+      queue.add(frame);
+      queuedBytes += frame.getRemainingBytes();
+    }
+  }
+
+  /** Returns the number of calls of {@link #sendFrame}. Thread-safe. */
+  synchronized long getFrameCount() {
+    return frameCount;
   }
 
   boolean isConnectedTo(Peer peer) {

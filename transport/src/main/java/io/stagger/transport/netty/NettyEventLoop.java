@@ -21,8 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The thread of the protocol classes, and the I/O threads that serve its data connections. Without
- * I/O threads the one thread serves every socket, so a message needs no thread hop.
+ * The thread of the protocol classes, and the I/O threads that serve its connections. Without I/O
+ * threads the one thread serves every socket, so a message needs no thread hop.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
@@ -136,6 +136,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   EventLoopGroup getIoGroup() {
     return ioGroup;
+  }
+
+  /** Runs {@code action} periodically beside the loop. Without I/O threads, it never runs. */
+  void repeatOnIoThread(Duration interval, Runnable action) {
+    if (!ioGroup.equals(group)) {
+      long nanos = interval.toNanos();
+      var _ =
+          ioGroup.scheduleWithFixedDelay(
+              () -> runGuarded(action), nanos, nanos, TimeUnit.NANOSECONDS);
+    }
   }
 
   boolean isCurrentThread() {

@@ -46,6 +46,7 @@ public final class NettyNetwork implements Network {
 
   private final NettyEventLoop eventLoop;
   private final Inbox inbox;
+  private final BusySignal busySignal = new BusySignal();
   private final KeepAliveSchedule keepAlives;
   private final SessionFactory sessionFactory;
   private final Channel listener;
@@ -100,6 +101,7 @@ public final class NettyNetwork implements Network {
     var network =
         new NettyNetwork(eventLoop, credentials, bindAddress, advertisedHost, advertisedPort);
     eventLoop.execute(() -> network.listener.config().setAutoRead(true));
+    eventLoop.repeatOnIoThread(BusySignal.INTERVAL, network.busySignal::checkLoop);
     return network;
   }
 
@@ -148,6 +150,14 @@ public final class NettyNetwork implements Network {
       link = getLink(new Link.Key(target.host(), target.port(), service));
     }
     link.sendFrame(new OutgoingFrame(target.incarnation(), header, payload));
+  }
+
+  @Override
+  public void setBusySignal(Peer target, byte[] header) {
+    Link link = links.get(new Link.Key(target.host(), target.port(), Service.CONTROL));
+    if (link != null) {
+      busySignal.setMessage(link, header);
+    }
   }
 
   @Override
@@ -211,7 +221,8 @@ public final class NettyNetwork implements Network {
           }
         };
     var connection =
-        new Connection(eventLoop, inbox, session.channel(), session.peer(), dispatcher);
+        new Connection(
+            eventLoop, inbox, session.channel(), session.peer(), key.service(), dispatcher);
     if (key.service() != Service.CONTROL) {
       session
           .channel()

@@ -26,7 +26,6 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.FutureListener;
 import io.netty.util.concurrent.Promise;
 import io.stagger.transport.Peer;
-import io.stagger.transport.Service;
 import io.stagger.transport.netty.HandshakeHandler.Session;
 import io.stagger.transport.security.ClusterCredentials;
 import java.io.IOException;
@@ -90,9 +89,7 @@ final class SessionFactory {
   }
 
   void openSession(Link.Key key, Peer localPeer, FutureListener<Session> listener) {
-    // Heartbeats stay on the event loop, where they wait for no bulk data.
-    EventLoop thread =
-        (key.service() == Service.CONTROL ? eventLoop.getGroup() : eventLoop.getIoGroup()).next();
+    EventLoop thread = eventLoop.getIoGroup().next();
     Promise<Session> result = thread.<Session>newPromise().addListener(listener);
     var handshake = new HandshakeHandler(localPeer, key.service(), result);
     Runnable connect =

@@ -45,7 +45,8 @@ class ConnectionTest {
         // The link has no owner, because it never connects or closes.
         var link = new Link(new Link.Key(PEER.host(), PEER.port(), Service.STORAGE), null);
         link.handleOpen(
-            new Connection(loop, new Inbox(loop), channel, PEER, (_, _, _) -> {}), false);
+            new Connection(loop, new Inbox(loop), channel, PEER, Service.STORAGE, (_, _, _) -> {}),
+            false);
         var payload = ByteBuffer.allocate(BUFFER_COUNT * Connection.BUFFER_BYTES);
         link.sendFrame(new OutgoingFrame(PEER.incarnation(), new byte[0], payload));
         loop.schedule(Duration.ZERO, () -> writtenBufferCount.complete(writeCount.get()));

@@ -3,6 +3,7 @@ package io.stagger.transport.netty;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import io.stagger.transport.Network;
@@ -242,6 +243,32 @@ class NettyNetworkTest {
     }
     for (int tag = 0; tag < messageCount; tag++) {
       assertThat(receiver.takeMessage().header()).containsExactly(tag);
+    }
+  }
+
+  @Test
+  void signalsWhileTheLoopComputesButNotWhileItBlocks() throws Exception {
+    assumeThat(ioThreadCount).isPositive();
+    sender.sendMessage(receiver.peer, 1);
+    receiver.takeMessage();
+    var isComputing = new AtomicBoolean(true);
+    var release = new CompletableFuture<Void>();
+    sender.eventLoop.execute(() -> {
+      sender.network.setBusySignal(receiver.peer, new byte[] {2});
+      while (isComputing.get()) {
+        Thread.onSpinWait();
+      }
+      release.join();
+    });
+    try {
+      assertThat(receiver.takeMessage().header()).containsExactly(2);
+      isComputing.set(false);
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> receiver.messages.poll(2, TimeUnit.SECONDS) == null);
+    } finally {
+      isComputing.set(false);
+      release.complete(null);
     }
   }
 

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class LeaderConnection {
   private static final long LEADER_TIMEOUT_NANOS = Duration.ofMillis(1_500).toNanos();
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final byte[] BUSY_SIGNAL =
+      WorkerMessage.newBuilder().setIsBusy(true).build().toByteArray();
 
   private record Request(WorkerMessage message, Consumer<LeaderReply> onReply) {}
 
@@ -42,6 +44,7 @@ final class LeaderConnection {
   void recordContact(Peer sender, long term) {
     lastContactNanos = loop.nanoTime();
     leader = new Peer(sender.host(), sender.port(), Peer.ANY_INCARNATION);
+    network.setBusySignal(leader, BUSY_SIGNAL);
     if (term != leaderTerm) {
       leaderTerm = term;
       requests.values().forEach(request -> send(request.message()));

@@ -59,11 +59,13 @@ public final class WorkerSessions {
     private Heartbeat heartbeat = Heartbeat.getDefaultInstance();
     private final ClockOffset clockOffset = new ClockOffset();
     private long lastTick;
+    private long lastBusyTick;
     private long receiveNanos;
     private boolean isRecordingMounts;
 
     Session(long lastTick) {
       this.lastTick = lastTick;
+      lastBusyTick = lastTick;
     }
   }
 
@@ -101,6 +103,11 @@ public final class WorkerSessions {
       recordMounts(incarnation, session);
     }
     return true;
+  }
+
+  /** Postpones the failure of a worker whose event loop runs, but sends no heartbeat. */
+  public void recordBusySignal(long incarnation) {
+    getSession(incarnation).lastBusyTick = tickCount;
   }
 
   private void recordMounts(long incarnation, Session session) {
@@ -266,13 +273,17 @@ public final class WorkerSessions {
     if (indicatesOverload(late)) {
       overloadEndTick = tickCount + failureTicks;
     }
-    List<WorkerInfo> failed =
-        late.stream()
-            .filter(worker -> isSilent(worker, getFailureTicks(worker) * getTimeoutFactor()))
-            .toList();
+    List<WorkerInfo> failed = late.stream().filter(this::hasFailed).toList();
     if (!failed.isEmpty()) {
       markDown(failed, "no heartbeat");
     }
+  }
+
+  /** A busy worker gets the timeout of overload, so an endless action still counts as a failure. */
+  private boolean hasFailed(WorkerInfo worker) {
+    long ticks = getFailureTicks(worker);
+    boolean isBusy = tickCount - getSession(worker.getIncarnation()).lastBusyTick < ticks;
+    return isSilent(worker, ticks * (isBusy ? OVERLOAD_TIMEOUT_FACTOR : getTimeoutFactor()));
   }
 
   /**
