@@ -28,17 +28,19 @@ with the workers' own count of task time, and prints that share.
 A night of 467 s on 250 machines of 4 cores (ac3dc45d with G1) left 15 MB of recordings and traces. The benchmark used 0.02 cores of a machine. The totals had 100% and 101% of the
 workers' own count. PageRank's spans were merged within 1.02 s, and those of k-means not at all. The leader's event loop was 14% busy on average, and 80% in its worst second.
 
-That run corrected three guesses:
+That run corrected four guesses:
 
 - Every task could end a phase. A worker that rejoined at 264 s gave `create job` a tail of 155 s. Tasks with under 2% of a stage's thread time now end none.
 - Any pause that the leader saw made a late worker's cause a fault. There were 1,057 pauses, so all were faults. A cause must now cover 15% of the time before the worker's end.
   During those pauses the event loop used 0.81 cores and the collector 0.10, so they were a saturated loop.
+- 27 workers parsed again at 53 s, which hid a tail of 14 s in the first pass. A task now ends at the first gap after its median end.
 - Steal time seemed negligible. Its mean was 4 to 5%, but some late machines had 50%, so it is a cause of its own.
 
 ## What the figures can hide
 
 - The reasons for idle cores are inferred from one-second samples, in a fixed order. A pause of the collector shows as `w:in-task`.
 - A move runs `open` or `load` again, so those tasks end with the last move. The column `90% began` of the next task gives the first end.
+- The phases of a stage that has restarted mix its attempts. The table of intervals is then the better guide.
 - The speed probe is a scalar sort. It does not rank vector units or memory.
 
 ## Untimed steps

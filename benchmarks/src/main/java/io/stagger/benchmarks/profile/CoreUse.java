@@ -4,26 +4,37 @@ import io.stagger.benchmarks.profile.MachineRecorder.Condition;
 import io.stagger.benchmarks.profile.Recording.Sample;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What a machine's core does. A heading with "w:" is a reason to be idle. */
 enum CoreUse {
-  COMPUTE("compute"),
-  EVENT_LOOP("loop"),
-  NETWORK("net"),
-  IO_THREADS("io"),
-  COLLECTOR("gc"),
-  COMPILER("jit"),
-  KERNEL_THREADS("kernel"),
-  OTHER_PROCESSES("other"),
-  STEAL("steal"),
-  DISK_WAIT("w:disk"),
-  SCHEDULE_WAIT("w:schedule"),
-  OTHERS_WAIT("w:others"),
-  BLOCKED_TASK_WAIT("w:in-task"),
-  EVENT_LOOP_WAIT("w:loop"),
-  TRANSFER_WAIT("w:transfer"),
-  MESSAGE_WAIT("w:message");
+  COMPUTE("compute", Group.COMPUTE),
+  EVENT_LOOP("loop", Group.NETWORK),
+  NETWORK("net", Group.NETWORK),
+  IO_THREADS("io", Group.DISK),
+  COLLECTOR("gc", Group.RUNTIME),
+  COMPILER("jit", Group.RUNTIME),
+  KERNEL_THREADS("kernel", Group.NETWORK),
+  OTHER_PROCESSES("other", Group.NETWORK),
+  STEAL("steal", Group.STEAL),
+  DISK_WAIT("w:disk", Group.DISK),
+  SCHEDULE_WAIT("w:schedule", Group.IDLE),
+  OTHERS_WAIT("w:others", Group.IDLE),
+  BLOCKED_TASK_WAIT("w:in-task", Group.IDLE),
+  EVENT_LOOP_WAIT("w:loop", Group.IDLE),
+  TRANSFER_WAIT("w:transfer", Group.IDLE),
+  MESSAGE_WAIT("w:message", Group.IDLE);
+
+  /** The columns of a compact table. */
+  enum Group {
+    COMPUTE,
+    RUNTIME,
+    NETWORK,
+    DISK,
+    STEAL,
+    IDLE
+  }
 
   static final String LEGEND =
       """
@@ -38,8 +49,10 @@ enum CoreUse {
   private static final double TRANSFER_MIB_PER_SECOND = 5;
 
   final String heading;
+  final Group group;
 
-  CoreUse(String heading) {
+  CoreUse(String heading, Group group) {
+    this.group = group;
     this.heading = heading;
   }
 
@@ -85,6 +98,14 @@ enum CoreUse {
           idleCores - blockedCores);
     }
     return cores;
+  }
+
+  /** Omits the shares below 5%. */
+  static String formatShares(Map<CoreUse, Double> shares) {
+    return shares.entrySet().stream()
+        .filter(share -> share.getValue() >= 0.05)
+        .map(share -> "%s %.0f%%".formatted(share.getKey().heading, 100 * share.getValue()))
+        .collect(Collectors.joining(", "));
   }
 
   /** Returns the rate of the busiest external interface, since a tunnel's bytes cross two. */

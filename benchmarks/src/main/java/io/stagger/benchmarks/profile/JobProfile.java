@@ -75,7 +75,7 @@ final class JobProfile {
   private String formatHeading() {
     double computeShare =
         usage.computeShares(usage.listSamples(), job, Map.of()).getOrDefault(CoreUse.COMPUTE, 0.0);
-    return "%s in %.1f s, %d workers, %d rounds. Stages: %s.%nIts compute threads' CPU time would fill all cores for %.1f s. The trace has %.0f%% of the iteration's task time, merged within %.2f s."
+    return "%s in %.1f s, %d workers, %d rounds. Stages, of which an import may still copy blocks during the iteration: %s.%nIts compute threads' CPU time would fill all cores for %.1f s. The trace has %.0f%% of the iteration's task time, merged within %.2f s."
         .formatted(
             status.state(),
             job.getSeconds(),
@@ -91,21 +91,74 @@ final class JobProfile {
             trace.mergeSeconds());
   }
 
-  /** Returns the seeding, the round of median length and the longest. */
+  /**
+   * Returns the seeding, the first round, and of the others their whole, the median and the worst.
+   */
   private List<Phase> selectRounds() {
-    Map<Boolean, List<Phase>> byKind =
+    int firstCount =
+        !rounds.isEmpty() && rounds.getFirst().name().equals(Phases.SEEDING_NAME) ? 2 : 1;
+    List<Phase> selected = new ArrayList<>(rounds.stream().limit(firstCount).toList());
+    List<Phase> sorted =
         rounds.stream()
+            .skip(firstCount)
             .sorted(Comparator.comparingDouble(this::getRoundSeconds))
-            .collect(Collectors.partitioningBy(round -> round.name().equals(Phases.SEEDING_NAME)));
-    List<Phase> selected = new ArrayList<>(byKind.getOrDefault(true, List.of()));
-    List<Phase> sorted = byKind.getOrDefault(false, List.of());
+            .toList();
     if (!sorted.isEmpty()) {
       Phase typical = sorted.get((sorted.size() - 1) / 2);
       Phase worst = sorted.getLast();
-      selected.add(new Phase("typical " + typical.name(), typical.start(), typical.efforts()));
-      selected.add(new Phase("worst " + worst.name(), worst.start(), worst.efforts()));
+      selected.add(
+          new Phase("later rounds", rounds.get(firstCount).start(), rounds.getLast().efforts()));
+      selected.add(new Phase("typical: " + typical.name(), typical.start(), typical.efforts()));
+      selected.add(new Phase("worst: " + worst.name(), worst.start(), worst.efforts()));
     }
     return selected;
+  }
+
+  String formatMarkdown() {
+    var text = new StringBuilder(formatHeading() + "\n\n");
+    List<String> headings =
+        List.of(
+            "Phase",
+            "From",
+            "50%",
+            "90%",
+            "Last",
+            "Tail",
+            "Compute",
+            "GC, JIT",
+            "Network, kernel",
+            "Disk",
+            "Steal",
+            "Idle",
+            "Idle for",
+            "After the 90%");
+    text.append(formatMarkdownRow(headings)).append("|---".repeat(headings.size())).append("|\n");
+    for (Phase phase : Stream.concat(phases.stream(), selectRounds().stream()).toList()) {
+      Map<CoreUse, Double> shares =
+          usage.computeShares(usage.listSamples(), phase.getBody(), phase.efforts());
+      List<Object> cells =
+          new ArrayList<>(List.of(phase.name(), formatTime(phase.getBody().start())));
+      cells.addAll(formatEnds(phase));
+      for (CoreUse.Group group : CoreUse.Group.values()) {
+        cells.add(
+            "%.0f%%"
+                .formatted(
+                    100
+                        * shares.entrySet().stream()
+                            .filter(share -> share.getKey().group == group)
+                            .mapToDouble(Map.Entry::getValue)
+                            .sum()));
+      }
+      shares.keySet().removeIf(use -> use.group != CoreUse.Group.IDLE);
+      cells.add(CoreUse.formatShares(shares).replace("w:", ""));
+      cells.add(new TailCauses(trace, usage, phase).formatSummary());
+      text.append(formatMarkdownRow(cells));
+    }
+    return text + "\n" + formatFaults();
+  }
+
+  private static String formatMarkdownRow(List<?> cells) {
+    return cells.stream().map(String::valueOf).collect(Collectors.joining(" | ", "| ", " |\n"));
   }
 
   private double getRoundSeconds(Phase round) {

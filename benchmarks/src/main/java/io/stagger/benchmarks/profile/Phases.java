@@ -19,8 +19,10 @@ final class Phases {
   /** Phases are no shorter than the samples that describe them, unless their stage is. */
   private static final double MIN_PHASE_SECONDS = 1;
 
-  /** Of the job's time for a phase, and of a stage's thread time for a task that ends one. */
-  private static final double MIN_PHASE_SHARE = 0.02;
+  private static final double MIN_PHASE_SHARE = 0.01;
+
+  /** A major task has this share of its stage's thread time. */
+  private static final double MIN_TASK_SHARE = 0.02;
 
   private static final String ITERATE_STAGE = "iterate";
 
@@ -62,8 +64,8 @@ final class Phases {
   }
 
   /**
-   * Divides the job into consecutive phases, each from the 90% end of the previous one. A stage's
-   * first phase ends when its first major task begins. Each other has the tasks that end together.
+   * Divides the job into consecutive phases. A stage's first phase ends when its first major task
+   * begins. Each other has the major tasks that end together.
    */
   static List<Phase> listPhases(JobTrace trace, Window job) {
     Map<TaskName, Phase> tasks = listTasks(trace);
@@ -72,8 +74,12 @@ final class Phases {
     for (String stage : tasks.keySet().stream().map(TaskName::stage).distinct().toList()) {
       List<Phase> stageTasks = selectStage(tasks, stage);
       double busySeconds = stageTasks.stream().mapToDouble(Phase::sumBusySeconds).sum();
-      List<Phase> remaining = new ArrayList<>(stageTasks);
-      remaining.removeIf(task -> task.sumBusySeconds() < MIN_PHASE_SHARE * busySeconds);
+      List<Phase> remaining =
+          stageTasks.stream()
+              .filter(task -> task.sumBusySeconds() >= MIN_TASK_SHARE * busySeconds)
+              .map(task -> Repetitions.omitRepetitions(trace, task, minSeconds))
+              .sorted(Comparator.comparingDouble(task -> task.getEnd(0.9)))
+              .toList();
       // While iterating, flushes precede the first sweep.
       Comparator<Phase> order =
           stage.equals(ITERATE_STAGE)
@@ -82,18 +88,25 @@ final class Phases {
       remaining.stream()
           .min(order)
           .ifPresent(first ->
-              phases.add(
-                  createStartPhase(
-                      trace, new TaskName(stage, first.name()), findNextStart(phases, job))));
+              appendPhase(phases, job, createStartPhase(trace, new TaskName(stage, first.name()))));
       while (!remaining.isEmpty()) {
         double limit = remaining.getFirst().getEnd(0.9) + minSeconds;
         List<Phase> merged =
             remaining.stream().takeWhile(task -> task.getEnd(0.9) <= limit).toList();
-        phases.add(mergeTasks(stage, findNextStart(phases, job), merged));
-        remaining.subList(0, merged.size()).clear();
+        appendPhase(phases, job, mergeTasks(stage, merged));
+        remaining = remaining.subList(merged.size(), remaining.size());
       }
     }
     return phases;
+  }
+
+  /** Moves the start of {@code phase} into the tail of the previous one. */
+  private static void appendPhase(List<Phase> phases, Window job, Phase phase) {
+    double start =
+        phases.isEmpty()
+            ? job.start()
+            : Math.clamp(phase.start(), phases.getLast().getEnd(0.9), phases.getLast().getEnd(1));
+    phases.add(new Phase(phase.name(), start, phase.efforts()));
   }
 
   private static List<Phase> selectStage(Map<TaskName, Phase> tasks, String stage) {
@@ -103,18 +116,11 @@ final class Phases {
         .toList();
   }
 
-  private static double findNextStart(List<Phase> phases, Window job) {
-    return phases.isEmpty()
-        ? job.start()
-        : Math.max(phases.getLast().start(), phases.getLast().getEnd(0.9));
-  }
-
   /** Omits the workers that joined after the median one had begun {@code task}. */
-  private static Phase createStartPhase(JobTrace trace, TaskName task, double start) {
+  private static Phase createStartPhase(JobTrace trace, TaskName task) {
     Map<String, Effort> efforts = new HashMap<>();
     trace.findStarts(task).forEach((id, time) -> efforts.put(id, new Effort(time, 0, 0)));
-    var phase = new Phase(task.stage() + ": before " + task.name(), start, efforts);
-    double medianEnd = phase.getEnd(0.5);
+    double medianEnd = Phase.computeQuantile(trace.findStarts(task).values(), 0.5);
     trace
         .workers()
         .forEach((id, worker) -> {
@@ -123,10 +129,10 @@ final class Phases {
             efforts.remove(id);
           }
         });
-    return phase;
+    return new Phase(task.stage() + ": before " + task.name(), medianEnd, efforts);
   }
 
-  private static Phase mergeTasks(String stage, double start, List<Phase> tasks) {
+  private static Phase mergeTasks(String stage, List<Phase> tasks) {
     Map<String, Effort> efforts = new HashMap<>();
     tasks.forEach(task ->
         task.efforts().forEach((id, effort) -> efforts.merge(id, effort, Effort::addEffort)));
@@ -136,7 +142,10 @@ final class Phases {
             .limit(3)
             .map(Phase::name)
             .collect(Collectors.joining(", "));
-    return new Phase(stage + ": " + names, start, efforts);
+    return new Phase(
+        stage + ": " + names,
+        tasks.stream().mapToDouble(Phase::start).min().orElseThrow(),
+        efforts);
   }
 
   /**

@@ -28,6 +28,9 @@ public final class ProfileCommand implements Callable<Integer> {
       description = "Only the jobs whose names contain it.")
   String jobFilter = "";
 
+  @Option(names = "--markdown", description = "Print only the phases, as a compact table.")
+  boolean printsMarkdown;
+
   @Override
   public Integer call() throws IOException {
     if (!Files.isDirectory(directory.resolve(RecordingFiles.DIRECTORY_NAME))) {
@@ -42,9 +45,9 @@ public final class ProfileCommand implements Callable<Integer> {
           String name = fileName.substring(0, fileName.indexOf(TRACE_SUFFIX));
           JobStatus status =
               JsonFiles.readJson(directory.resolve(name + ".job.json"), JobStatus.class);
+          var profile = new JobProfile(status, JobTrace.readTrace(file), recordings);
           System.out.printf(
-              "== %s: %s%n%n",
-              name, new JobProfile(status, JobTrace.readTrace(file), recordings).formatText());
+              "%s: %s%n%n", name, printsMarkdown ? profile.formatMarkdown() : profile.formatText());
         }
       }
     }

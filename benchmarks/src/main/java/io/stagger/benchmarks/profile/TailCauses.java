@@ -53,15 +53,30 @@ record TailCauses(JobTrace trace, WorkerUsage usage, Phase phase) {
                 computeRatio((double) entry.getValue().taskCount(), medianCount),
                 computeRatio(getProbeMicros(entry.getKey()), medianProbe)))
         .sorted(Comparator.comparingDouble(Finding::lateSeconds).reversed())
+        .limit(Math.ceilDiv(phase.efforts().size(), 10))
         .toList();
   }
 
-  String formatText() {
+  /** Gives the cause of the very last worker, and the count of each cause. */
+  String formatSummary() {
     List<Finding> findings = listFindings();
     Map<String, Long> counts =
         findings.stream()
             .collect(Collectors.groupingBy(Finding::cause, TreeMap::new, Collectors.counting()));
-    var text = new StringBuilder("Last in " + phase.name() + ": " + counts);
+    return counts.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .map(count ->
+            "%d %s%s"
+                .formatted(
+                    count.getValue(),
+                    count.getKey(),
+                    count.getKey().equals(findings.getFirst().cause()) ? " (last)" : ""))
+        .collect(Collectors.joining(", "));
+  }
+
+  String formatText() {
+    List<Finding> findings = listFindings();
+    var text = new StringBuilder("Last in " + phase.name() + ": " + formatSummary());
     for (Finding finding : findings.subList(0, Math.min(findings.size(), DETAILED_WORKER_COUNT))) {
       text.append(
           "%n  %s, %.1f s after the median: %s. Slowed %.0f s, task time %.2fx, tasks %.2fx, probe %.2fx. %s"
@@ -73,11 +88,7 @@ record TailCauses(JobTrace trace, WorkerUsage usage, Phase phase) {
                   finding.busyRatio(),
                   finding.taskRatio(),
                   finding.probeRatio(),
-                  finding.shares().entrySet().stream()
-                      .filter(share -> share.getValue() >= 0.05)
-                      .map(share ->
-                          "%s %.0f%%".formatted(share.getKey().heading, 100 * share.getValue()))
-                      .collect(Collectors.joining(", "))));
+                  CoreUse.formatShares(finding.shares())));
     }
     return text.toString();
   }
@@ -99,9 +110,9 @@ record TailCauses(JobTrace trace, WorkerUsage usage, Phase phase) {
     if (hasFault(id, window)) {
       cause = "fault";
     } else if (slowedShare >= MIN_SHARE) {
-      cause = "slowed by the schedule";
+      cause = "slowed";
     } else if (shares.getOrDefault(CoreUse.STEAL, 0.0) >= MIN_SHARE) {
-      cause = "cores stolen by the host";
+      cause = "steal";
     } else if (sumEpisodeSeconds(id, "paused", window) >= MIN_SHARE * window.getSeconds()) {
       cause = "unresponsive";
     } else if (busyRatio < MIN_RATIO) {

@@ -35,7 +35,26 @@ class ProfileTest {
     Phase parse = phases.get(1);
     assertThat(List.of(parse.getEnd(0.5), parse.getEnd(0.9), parse.getEnd(1)))
         .containsExactly(10.0, 18.0, 20.0);
-    assertThat(phases.getLast().getBody()).isEqualTo(new Window(18, 40));
+    assertThat(phases.getLast().getBody()).isEqualTo(new Window(20, 40));
+  }
+
+  @Test
+  void aTaskThatAFewWorkersRepeatMuchLaterEndsWithItsFirstRun() {
+    for (int index = 1; index <= 3; index++) {
+      List<Span> spans = new ArrayList<>(List.of(new Span("parse", new Window(0, index))));
+      if (index == 1) {
+        spans.add(new Span("parse", new Window(20, 21)));
+      }
+      var total = new TaskTotal(new Window(0, spans.getLast().window().end()), 2, 1);
+      workers.put(
+          "worker-" + index,
+          new JobTrace.Worker(
+              "worker-" + index, Map.of(new TaskName("import", "parse"), total), spans, List.of()));
+    }
+
+    Phase parse = Phases.listPhases(createTrace(Map.of()), JOB).getLast();
+
+    assertThat(List.of(parse.getEnd(0), parse.getEnd(1))).containsExactly(1.0, 3.0);
   }
 
   @Test
@@ -77,7 +96,7 @@ class ProfileTest {
                 .collect(Collectors.toMap(TailCauses.Finding::workerId, TailCauses.Finding::cause)))
         .isEqualTo(
             Map.of(
-                "worker-slowed", "slowed by the schedule",
+                "worker-slowed", "slowed",
                 "worker-noticed", "fault",
                 "worker-old", "slower processor",
                 "worker-hub", "longer tasks",
