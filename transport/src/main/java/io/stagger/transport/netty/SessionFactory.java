@@ -67,7 +67,7 @@ final class SessionFactory {
   Channel bindListener(InetSocketAddress address, Consumer<SocketChannel> onAccepted)
       throws IOException {
     ChannelFuture binding =
-        new ServerBootstrap()
+        CongestionControl.configureSockets(new ServerBootstrap())
             .group(eventLoop.getGroup(), eventLoop.getIoGroup())
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
@@ -94,7 +94,7 @@ final class SessionFactory {
     var handshake = new HandshakeHandler(localPeer, key.service(), result);
     Runnable connect =
         () ->
-            new Bootstrap()
+            CongestionControl.configureSockets(new Bootstrap())
                 .group(thread)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .disableResolver()
