@@ -256,7 +256,9 @@ final class UnitRunner {
     Supplier<UnitTotals> publisher;
     if (isTotals) {
       TotalsOutbox outbox = totalsOutboxes.computeIfAbsent(index, SourceIndex::createTotalsOutbox);
-      publisher = () -> opened.publishTotals(outbox);
+      boolean isExact =
+          epoch.getSchedule() == Epoch.Schedule.EXACT || epoch.getProgress().getFailureCount() > 0;
+      publisher = () -> opened.publishTotals(outbox, isExact);
     } else {
       Outbox outbox = table.getOutbox(index);
       publisher = () -> opened.publishValues(outbox);

@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * One value for each position of the target lists of consecutive units. It holds the changes that
- * were not sent yet, or the minima so far. Thread-safe; the getter never blocks.
+ * were not sent yet, or the minima so far. Thread-safe; the getters never block.
  */
 abstract sealed class Accumulator permits ChangeAccumulator, MinimumAccumulator {
   final UnitJob job;
@@ -29,6 +29,10 @@ abstract sealed class Accumulator permits ChangeAccumulator, MinimumAccumulator 
   final double getPendingChange(int list) {
     // Rounding can leave a running sum of differences slightly negative.
     return Math.abs(norms[list]);
+  }
+
+  final double sumPendingChanges() {
+    return SectionCodec.sumMagnitudes(norms, 0, norms.length);
   }
 
   final synchronized void clear() {

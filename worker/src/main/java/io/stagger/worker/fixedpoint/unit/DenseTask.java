@@ -16,7 +16,7 @@ import java.lang.foreign.MemorySegment;
  */
 final class DenseTask {
   /** A candidate has changed this many times as much as the others, relative to its size. */
-  private static final double MIN_ACTIVITY_RATIO = 4;
+  private static final double MIN_ACTIVITY_RATIO = 6;
 
   /** New candidates with less than this share of the other activity stay without sparse tasks. */
   private static final double MAX_UNCOVERED_SHARE = 0.1;

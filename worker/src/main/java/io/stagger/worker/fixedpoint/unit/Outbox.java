@@ -14,6 +14,7 @@ public final class Outbox {
   private final SourceIndex index;
   private final Accumulator[] stripes;
   private final UrgentLog urgentLog;
+  private final CachedSum denseSum = new CachedSum(this::sumStripes);
 
   Outbox(UnitJob job, SourceIndex index) {
     this.job = job;
@@ -39,22 +40,20 @@ public final class Outbox {
 
   /** Returns the sum of {@link #getPendingChange(int)} over all units. */
   public double getPendingChange() {
-    double sum = getUrgentChange();
-    for (int stripe = 0; stripe < stripes.length; stripe++) {
-      for (int list = 0; list < index.getLayout(stripe).getListCount(); list++) {
-        sum += stripes[stripe].getPendingChange(list);
-      }
+    return denseSum.getSum() + getUrgentChange();
+  }
+
+  private double sumStripes() {
+    double sum = 0;
+    for (Accumulator stripe : stripes) {
+      sum += stripe.sumPendingChanges();
     }
     return sum;
   }
 
   /** Returns the sum of {@link #getUrgentChange(int)} over all units. */
   public double getUrgentChange() {
-    double sum = 0;
-    for (int unit = 0; unit < job.getGraph().getUnitCount(); unit++) {
-      sum += urgentLog.getChange(unit);
-    }
-    return sum;
+    return urgentLog.getTotalChange();
   }
 
   /** Returns the urgent part of {@link #getPendingChange(int)}, before any cancellation. */
@@ -74,6 +73,7 @@ public final class Outbox {
     for (int unit : destinationUnits) {
       getStripe(unit).drainList(index.findList(unit), threshold, sections);
     }
+    denseSum.invalidate();
     return sections;
   }
 
@@ -89,6 +89,7 @@ public final class Outbox {
         int[] positions = urgentLog.takeChanges(unit, codec);
         if (positions.length > 0) {
           sections.add(stripe.encodeUrgentChanges(index.findList(unit), positions, codec));
+          denseSum.invalidate();
         }
       }
     }
@@ -101,11 +102,13 @@ public final class Outbox {
     for (Accumulator stripe : stripes) {
       stripe.clear();
     }
+    denseSum.invalidate();
   }
 
   /** Moves what is unsent for {@code unit} to the {@code inbound} values of its {@code targets}. */
   void transferSection(int unit, int[] targets, double[] inbound) {
     getStripe(unit).transferList(index.findList(unit), targets, inbound);
+    denseSum.invalidate();
   }
 
   /** Moves the urgent changes for {@code unit} to the entries of {@code codec}, and counts them. */
@@ -120,11 +123,13 @@ public final class Outbox {
   /** Returns the consumer of all far rows of {@code unit}. */
   VertexState.RowConsumer createPublisher(int unit) {
     SourceIndex.Rows rows = index.getRows(unit);
-    return (firstRow, values, count) ->
-        rows.visitStripes(
-            firstRow,
-            count,
-            (stripe, row, length) ->
-                stripes[stripe].addEntries(values, row - firstRow, rows.positions(), row, length));
+    return (firstRow, values, count) -> {
+      rows.visitStripes(
+          firstRow,
+          count,
+          (stripe, row, length) ->
+              stripes[stripe].addEntries(values, row - firstRow, rows.positions(), row, length));
+      denseSum.invalidate();
+    };
   }
 }

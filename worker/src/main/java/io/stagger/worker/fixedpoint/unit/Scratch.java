@@ -9,6 +9,7 @@ final class Scratch {
   private final EdgeBuffer.Storage[] edgeStorages = {
     new EdgeBuffer.Storage(), new EdgeBuffer.Storage()
   };
+  private int[] ints = new int[0];
 
   private Scratch() {}
 
@@ -28,6 +29,15 @@ final class Scratch {
       arrays[index] = new double[count + count / 8];
     }
     return arrays[index];
+  }
+
+  /** Returns an array whose length is at least {@code count}. */
+  static int[] getInts(int count) {
+    Scratch scratch = INSTANCES.get();
+    if (scratch.ints.length < count) {
+      scratch.ints = new int[count + count / 8];
+    }
+    return scratch.ints;
   }
 
   static EdgeBuffer.Storage getEdgeStorage(int index) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Minima and totals are float64. Compact totals have {@link FloatFormat#COMPACT} values, and
  * their norm bounds their L1 error. Changes come in blocks of 16: a byte for the block's binary
- * exponent below the norm's, then int8 mantissas.
+ * exponent below the norm's, then int8 mantissas. Those of urgent changes are int16.
  */
 final class SectionCodec {
   static final int CHANGES = 0;
@@ -34,6 +34,7 @@ final class SectionCodec {
   private static final int FIXED_HEADER_BYTES = 3;
   private static final int BLOCK_LENGTH = 16;
   private static final int MANTISSA_BITS = 6;
+  private static final int URGENT_MANTISSA_BITS = 14;
 
   /** Keeps a scaled magnitude below 127.5, so that it rounds to an int8. */
   private static final double MANTISSA_MARGIN = 1.005;
@@ -125,12 +126,12 @@ final class SectionCodec {
     for (int entry = 0; entry < count; entry++) {
       output.writeVarint(positions[entry]);
     }
-    int end = writeChanges(count, output.getOffset());
+    int end = writeUrgentChanges(count, output.getOffset());
     return new Section(unit, Section.EXPLICIT, Arrays.copyOf(bytes, end));
   }
 
   private ByteCursor writeHeader(int kind, int encoding, int count, int depth) {
-    int valueBytes = isQuantized(kind) ? 2 : Double.BYTES;
+    int valueBytes = isQuantized(kind) ? 3 : Double.BYTES;
     int maxBytes = Math.multiplyExact(count + 3, ByteCursor.MAX_VARINT_BYTES + valueBytes);
     if (bytes.length < maxBytes) {
       bytes = new byte[maxBytes];
@@ -230,38 +231,66 @@ final class SectionCodec {
       // The factor covers the rounding of that sum, and the addend rounds its upper 16 bits up.
       writeNorm(bytes, Double.doubleToRawLongBits(error * 1.001) + (1L << 48) - 1);
     }
-    return offset + getFormat(kind).getByteCount() * count;
+    return offset + getFormat(kind).computeByteCount(count);
   }
 
   /** Returns the biased exponent that no block exceeds, given the margin of a mantissa. */
   private static int readMaxExponent(byte[] section) {
-    return Math.max(MANTISSA_BITS + 1, Math.getExponent(readNorm(section)) + 1024);
+    return Math.max(URGENT_MANTISSA_BITS + 1, Math.getExponent(readNorm(section)) + 1024);
   }
 
   private static double computePowerOfTwo(int biasedExponent) {
     return Double.longBitsToDouble((long) biasedExponent << 52);
   }
 
-  private int writeChanges(int count, int firstOffset) {
+  /** Writes the exponent of a block of changes, and returns it. */
+  private int writeExponent(int from, int to, int offset, int mantissaBits) {
     int maxExponent = readMaxExponent(bytes);
-    int minExponent = Math.max(MANTISSA_BITS + 1, maxExponent - 255);
+    int exponent = Math.max(mantissaBits + 1, maxExponent - 255);
+    double[] changes = values;
+    for (int entry = from; entry != to; entry++) {
+      long bits = Double.doubleToRawLongBits(changes[entry] * MANTISSA_MARGIN);
+      exponent = Math.max(exponent, (int) (bits >>> 52) & 0x7FF);
+    }
+    bytes[offset] = (byte) (maxExponent - exponent);
+    return exponent;
+  }
+
+  private int writeChanges(int count, int firstOffset) {
     double[] changes = values;
     byte[] output = bytes;
     int offset = firstOffset;
     for (int from = 0; from < count; from += BLOCK_LENGTH) {
       int to = Math.min(count, from + BLOCK_LENGTH);
-      int exponent = minExponent;
-      for (int entry = from; entry != to; entry++) {
-        long bits = Double.doubleToRawLongBits(changes[entry] * MANTISSA_MARGIN);
-        exponent = Math.max(exponent, (int) (bits >>> 52) & 0x7FF);
-      }
-      output[offset++] = (byte) (maxExponent - exponent);
+      int exponent = writeExponent(from, to, offset++, MANTISSA_BITS);
       double scale = computePowerOfTwo(exponent - MANTISSA_BITS);
       double inverseScale = computePowerOfTwo(2 * 1023 - exponent + MANTISSA_BITS);
       for (int entry = from; entry != to; entry++) {
         double shifted = changes[entry] * inverseScale + ROUNDING_CONSTANT;
         output[offset++] = (byte) Double.doubleToRawLongBits(shifted);
         changes[entry] -= (shifted - ROUNDING_CONSTANT) * scale;
+      }
+    }
+    return offset;
+  }
+
+  /**
+   * Rounds toward zero, so a value and its remainder have the norm of the change. In a closed
+   * cycle, rounding to the nearest int8 would add more to the residual than a damping of 0.995
+   * removes.
+   */
+  private int writeUrgentChanges(int count, int firstOffset) {
+    int offset = firstOffset;
+    for (int from = 0; from < count; from += BLOCK_LENGTH) {
+      int to = Math.min(count, from + BLOCK_LENGTH);
+      int exponent = writeExponent(from, to, offset++, URGENT_MANTISSA_BITS);
+      double scale = computePowerOfTwo(exponent - URGENT_MANTISSA_BITS);
+      double inverseScale = computePowerOfTwo(2 * 1023 - exponent + URGENT_MANTISSA_BITS);
+      for (int entry = from; entry != to; entry++) {
+        int mantissa = (int) (values[entry] * inverseScale);
+        bytes[offset++] = (byte) mantissa;
+        bytes[offset++] = (byte) (mantissa >> Byte.SIZE);
+        values[entry] -= mantissa * scale;
       }
     }
     return offset;
@@ -283,10 +312,10 @@ final class SectionCodec {
     reserveEntries(count);
     readPositions(input[0] & 3, cursor, count, positionMap);
     int offset = cursor.getOffset();
-    if (isQuantized(readKind(input))) {
-      readChanges(input, offset, count);
-    } else {
-      getFormat(readKind(input)).readValues(input, offset, values, count);
+    switch (readKind(input)) {
+      case CHANGES -> readChanges(input, offset, count);
+      case URGENT_CHANGES -> readUrgentChanges(input, offset, count);
+      default -> getFormat(readKind(input)).readValues(input, offset, values, count);
     }
     return count;
   }
@@ -338,6 +367,19 @@ final class SectionCodec {
       }
     }
     input.skipBytes(offset - input.getOffset());
+  }
+
+  private void readUrgentChanges(byte[] input, int firstOffset, int count) {
+    int maxExponent = readMaxExponent(input);
+    int offset = firstOffset;
+    for (int from = 0; from < count; from += BLOCK_LENGTH) {
+      double scale =
+          computePowerOfTwo(maxExponent - (input[offset++] & 0xFF) - URGENT_MANTISSA_BITS);
+      for (int entry = from, to = Math.min(count, from + BLOCK_LENGTH); entry != to; entry++) {
+        values[entry] = scale * ((input[offset] & 0xFF) | (input[offset + 1] << Byte.SIZE));
+        offset += 2;
+      }
+    }
   }
 
   private void readChanges(byte[] input, int firstOffset, int count) {

@@ -122,18 +122,23 @@ final class SlowSubgraph {
 
   /**
    * Takes over the changes of a slow vertex in a dense task. Its far rows lack {@code taskChange},
-   * that of its contribution. The last sweep had already passed the slow vertices up to itself, so
-   * they lack {@code sweepChange}, and all lack the {@code roundingChange} that has followed. What
-   * they lack from other vertices is left to the next sweep. All calls precede the first push.
+   * that of its contribution, and so do the tiles that had finished before its first sweep. The
+   * last sweep had already passed the other slow vertices up to itself, so they lack {@code
+   * sweepChange}, and all lack the {@code roundingChange} that has followed. What they lack from
+   * other vertices is left to the next sweep. All calls precede the first push.
    */
   void addSweepChanges(int index, double sweepChange, double roundingChange, double taskChange) {
     double earlierChange = shares[index] * (sweepChange + roundingChange);
     double laterChange = shares[index] * roundingChange;
     changes[index] -= roundingChange;
+    int finishedEnd =
+        (edges.vertices().getVertex(index) / EdgeBuffer.TILE_VERTICES - 1)
+            * EdgeBuffer.TILE_VERTICES;
     for (int edge = edges.offsets()[index]; edge < edges.offsets()[index + 1]; edge++) {
       int target = edges.targets()[edge];
-      double nearChange = target <= index ? earlierChange : laterChange;
-      addChange(target, applyWeight(target < vertexCount ? nearChange : taskChange, edge));
+      boolean lacksAll = target >= vertexCount || edges.vertices().getVertex(target) < finishedEnd;
+      double change = lacksAll ? taskChange : target <= index ? earlierChange : laterChange;
+      addChange(target, applyWeight(change, edge));
     }
   }
 

@@ -56,7 +56,9 @@ public final class Unit {
   private SlowSubgraph slowSubgraph;
   private @Nullable SourceIndex lastIndex;
   private int denseTaskCount;
-  private boolean hasPublishedTotals;
+
+  /** From the publication of totals until the next dense task, the values must move exactly. */
+  private boolean isFrozen;
 
   /** The part of {@link #remainingChange} that is not in {@link #slowSubgraph}. */
   private double sweepChange;
@@ -170,14 +172,8 @@ public final class Unit {
     return state;
   }
 
-  /**
-   * Only the first global round and the moves before it round their values. Frozen values move
-   * exactly, and a job that has missed its tolerance once may need every bit.
-   */
-  private FloatFormat selectFormat() {
-    return job.allowsCompactValues() && !hasPublishedTotals
-        ? FloatFormat.COMPACT
-        : FloatFormat.EXACT;
+  private FloatFormat selectMoveFormat() {
+    return job.allowsCompactValues() && !isFrozen ? FloatFormat.COMPACT : FloatFormat.EXACT;
   }
 
   private UnitTotals createTotals(double residual) {
@@ -305,6 +301,7 @@ public final class Unit {
 
   private UnitTotals runDenseTask(VertexState vertices, double residual, Outbox outbox) {
     DenseTask task = new DenseTask(job, block, program, vertices);
+    isFrozen = false;
     task.sweepTiles();
     if (task.hasRejectedUpdate()) {
       hasRejectedUpdate = true;
@@ -354,15 +351,17 @@ public final class Unit {
   /**
    * Starts a global round: checks the values, and publishes their totals. Queued sections stay, so
    * the caller first clears those of earlier epochs. Returns the aggregates.
+   *
+   * @param isExact whether the totals keep every bit, which a job may need after a missed tolerance
    */
-  public UnitTotals publishTotals(TotalsOutbox outbox) {
+  public UnitTotals publishTotals(TotalsOutbox outbox, boolean isExact) {
     ValueChecks.checkValues(job.getJob(), block, getValues());
     VertexState vertices = getState();
     TotalsOutbox.Publisher publisher = outbox.createPublisher(getIndex());
     int farDepth = vertices.combineFarRows(publisher);
     lastWork = getDenseWork() / PASSES_PER_TASK;
-    publisher.finishRows(new Rounding(farDepth, 0, selectFormat() == FloatFormat.COMPACT));
-    hasPublishedTotals = true;
+    publisher.finishRows(new Rounding(farDepth, 0, job.allowsCompactValues() && !isExact));
+    isFrozen = true;
     return createTotals(0);
   }
 
@@ -443,14 +442,14 @@ public final class Unit {
   /** Applies the queued sections, and encodes all that a move sends. */
   public ByteBuffer encodeState() {
     applySections();
-    FloatFormat format = selectFormat();
+    FloatFormat format = selectMoveFormat();
     int count = getVertexCount();
-    int columnBytes = Math.multiplyExact(count, format.getByteCount());
+    int columnBytes = format.computeByteCount(count);
     byte[] output = new byte[Math.addExact(STATE_HEADER_BYTES + columnBytes, columnBytes)];
     ByteBuffer.wrap(output)
         .putDouble(remainingChange)
         .putInt(denseTaskCount)
-        .put((byte) (hasPublishedTotals ? 1 : 0));
+        .put((byte) (isFrozen ? 1 : 0));
     format.writeValues(getValues(), count, output, STATE_HEADER_BYTES);
     format.writeValues(getState().getInbound(), count, output, STATE_HEADER_BYTES + columnBytes);
     return ByteBuffer.wrap(output);
@@ -463,13 +462,13 @@ public final class Unit {
     ByteBuffer header = ByteBuffer.wrap(input);
     remainingChange = header.getDouble();
     denseTaskCount = header.getInt();
-    hasPublishedTotals = header.get() != 0;
-    FloatFormat format = selectFormat();
+    isFrozen = header.get() != 0;
+    FloatFormat format = selectMoveFormat();
     int count = getVertexCount();
     double[] newValues = new double[count];
     format.readValues(input, STATE_HEADER_BYTES, newValues, count);
     setValues(newValues);
-    int inboundOffset = STATE_HEADER_BYTES + count * format.getByteCount();
+    int inboundOffset = STATE_HEADER_BYTES + format.computeByteCount(count);
     format.readValues(input, inboundOffset, getState().getInbound(), count);
   }
 

@@ -37,7 +37,7 @@ public final class UnitJob {
   private static final double WITHHELD_SHARE = 0.25;
 
   /** For values that sum to 1, the compact format then takes a few percent of the tolerance. */
-  private static final double MIN_COMPACT_TOLERANCE = 2e-7;
+  private static final double MIN_COMPACT_TOLERANCE = 5e-7;
 
   private final FixedPointJob job;
   private final StoredGraphMetadata graph;

@@ -6,22 +6,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The unsent urgent changes of one source, by destination unit and in the order of their arrival.
- * Its operations take time in proportion to their entries. Thread-safe; the getter never blocks.
+ * Its operations take time in proportion to their entries. Thread-safe; the getters never block.
  */
 final class UrgentLog {
   /** An entry is two elements: its accumulator position and local index, then its change. */
   private final @Nullable LongArrayList[] entriesByUnit;
 
   private final double[] norms;
+  private final CachedSum totalNorm;
 
   UrgentLog(int unitCount) {
     entriesByUnit = new LongArrayList[unitCount];
     norms = new double[unitCount];
+    totalNorm = new CachedSum(() -> SectionCodec.sumMagnitudes(norms, 0, unitCount));
   }
 
   /** Returns the L1 norm of the entries for {@code unit}. */
   double getChange(int unit) {
     return norms[unit];
+  }
+
+  double getTotalChange() {
+    return totalNorm.getSum();
   }
 
   /** Appends the first {@code count} of {@code changes}, each for the far row in {@code rows}. */
@@ -41,6 +47,7 @@ final class UrgentLog {
         norms[unit] += Math.abs(change);
       }
     }
+    totalNorm.invalidate();
   }
 
   /**
@@ -62,11 +69,13 @@ final class UrgentLog {
     }
     entries.clear();
     norms[unit] = 0;
+    totalNorm.invalidate();
     return positions;
   }
 
   synchronized void clear() {
     Arrays.fill(entriesByUnit, null);
     Arrays.fill(norms, 0);
+    totalNorm.invalidate();
   }
 }

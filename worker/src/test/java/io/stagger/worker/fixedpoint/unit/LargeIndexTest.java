@@ -86,7 +86,7 @@ class LargeIndexTest {
     SourceIndex index = SourceIndex.derive(job, 0, List.of(first, middle));
     TotalsOutbox outbox = index.createTotalsOutbox();
     UnitTotals published =
-        job.reduceTotals(first.publishTotals(outbox), middle.publishTotals(outbox));
+        job.reduceTotals(first.publishTotals(outbox, false), middle.publishTotals(outbox, false));
     Relay relay = new Relay(job, 1, MIDDLE_UNIT, List.of(index.listTargets(MIDDLE_UNIT)));
     middle.addTargetList(relay.listTargets());
 

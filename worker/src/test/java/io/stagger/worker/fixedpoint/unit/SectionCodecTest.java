@@ -138,8 +138,44 @@ class SectionCodecTest {
               .mapToDouble(i -> Math.abs(codec.getValues()[i] - totals[i]))
               .sum();
       assertThat(section.getRounding().error()).isBetween(error, 1.07 * error);
-      assertThat(error).isLessThanOrEqualTo(0x1p-29 * Arrays.stream(totals).map(Math::abs).sum());
+      assertThat(error).isLessThanOrEqualTo(0x1p-26 * Arrays.stream(totals).map(Math::abs).sum());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {Double.MIN_VALUE, 1e-300, 1, 1e300})
+  void compactValuesKeepZerosAndSignsAndCountWhatUnderflows(double scale) {
+    double[] values = {0, -scale, Math.nextDown(2.0) * scale, 0x1p-60 * scale, 0x1p-70 * scale};
+    byte[] bytes = new byte[FloatFormat.COMPACT.computeByteCount(values.length)];
+    double[] decoded = new double[values.length];
+
+    double error = FloatFormat.COMPACT.writeValues(values, values.length, bytes, 0);
+    FloatFormat.COMPACT.readValues(bytes, 0, decoded, values.length);
+
+    double[] errors = new double[values.length];
+    Arrays.setAll(errors, index -> Math.abs(decoded[index] - values[index]));
+    assertThat(error).isEqualTo(Arrays.stream(errors).reduce(0, Double::sum));
+    assertThat(decoded[0]).isZero();
+    assertThat(IntStream.range(1, 4))
+        .allMatch(index -> errors[index] <= 0x1p-26 * Math.abs(values[index]) + Double.MIN_NORMAL);
+  }
+
+  @Test
+  void urgentChangesAndTheirRemaindersKeepTheirSigns() {
+    double[] changes = new SplittableRandom(1).doubles(100, -1, 1).map(x -> x * x * x).toArray();
+    codec.reserveEntries(changes.length);
+    codec.listDensePositions(changes.length);
+    System.arraycopy(changes, 0, codec.getValues(), 0, changes.length);
+
+    Section section = codec.encodeUrgentChanges(0, changes.length);
+    double[] remainders = codec.getValues().clone();
+    int count = codec.decodeEntries(section, null);
+
+    assertThat(IntStream.range(0, count))
+        .hasSize(changes.length)
+        .allMatch(entry -> codec.getValues()[entry] + remainders[entry] == changes[entry])
+        .allMatch(entry -> remainders[entry] * changes[entry] >= 0)
+        .allMatch(entry -> Math.abs(remainders[entry]) < 0x1p-13);
   }
 
   @Test

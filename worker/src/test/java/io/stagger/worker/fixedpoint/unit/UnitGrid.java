@@ -132,7 +132,9 @@ final class UnitGrid {
     delayedSections.clear();
     units.forEach(Unit::clearSections);
     List<TotalsOutbox> totals = indexes.stream().map(SourceIndex::createTotalsOutbox).toList();
-    UnitTotals published = runOnAllUnits(unit -> unit.publishTotals(totals.get(findSender(unit))));
+    UnitTotals published =
+        runOnAllUnits(
+            unit -> unit.publishTotals(totals.get(findSender(unit)), globalRoundCount > 1));
     return runOnAllUnits(unit -> {
       List<Section> sections = new ArrayList<>();
       totals.forEach(outbox -> sections.addAll(outbox.listSections(new int[] {unit.getIndex()})));
