@@ -192,7 +192,10 @@ public final class WarmUp {
   }
 
   private void reportFailure(Throwable cause) {
+    // A cancellation drops tasks, so a private cluster that is still starting times out.
+    if (!cancelled) {
+      LOG.warn("The warm-up has failed, so the first job may be slower", cause);
+    }
     cancel();
-    LOG.warn("The warm-up has failed, so the first job may be slower", cause);
   }
 }

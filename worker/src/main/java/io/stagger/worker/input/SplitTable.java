@@ -37,6 +37,8 @@ public final class SplitTable {
   }
 
   private final InputListing listing;
+  private final Set<String> firstHosts;
+  private final Set<Long> firstDiskIds;
   private final List<Split> splits = new ArrayList<>();
 
   /** By the host sets of a split's files, which are none if every host can read them. */
@@ -44,6 +46,8 @@ public final class SplitTable {
 
   public SplitTable(InputListing listing, List<WorkerInfo> firstWorkers) {
     this.listing = listing;
+    firstHosts = firstWorkers.stream().map(WorkerInfo::getHost).collect(Collectors.toSet());
+    firstDiskIds = firstWorkers.stream().map(WorkerInfo::getDiskId).collect(Collectors.toSet());
     for (int slot = 0; slot < firstWorkers.size(); slot++) {
       int threadCount = Math.max(1, firstWorkers.get(slot).getThreadCount());
       long maxBytes =
@@ -83,14 +87,20 @@ public final class SplitTable {
     });
   }
 
-  /** A new host reads no path, because nothing shows that it has the same files there. */
+  /**
+   * A new host reads no path, because nothing shows that it has the same files there. A new disk
+   * may be that of an empty machine with a lost one's name, so it reads only what all hosts see.
+   */
   private BitSet computeReaders(Set<ByteString> hostSets, Placement placement) {
     BitSet readers = new BitSet();
     readers.set(0, placement.getSlotCount());
     for (ByteString hostSet : hostSets) {
       Set<String> hosts = Set.copyOf(listing.listHostNames(Hosts.decodeSet(hostSet)));
+      boolean isShared = hosts.containsAll(firstHosts);
       for (int slot = 0; slot < placement.getSlotCount(); slot++) {
-        if (!hosts.contains(placement.getWorker(slot).getHost())) {
+        WorkerInfo worker = placement.getWorker(slot);
+        if (!hosts.contains(worker.getHost())
+            || !(isShared || firstDiskIds.contains(worker.getDiskId()))) {
           readers.clear(slot);
         }
       }

@@ -77,7 +77,9 @@ final class SlotBinder {
     if (change.getRequestsHandover()) {
       parts.add("a new grid follows the next commit");
     }
-    term.proposeDecision(
+    // Only one change of an epoch can apply, and a burst of joins would propose one for each.
+    term.proposeExclusiveDecision(
+        "slots of %d at %d".formatted(stage.getAttemptId(), stage.getAttempt().getChangesCount()),
         "changing %s of %s: %s"
             .formatted(stage.getKind(), stage.job().getId(), String.join(", ", parts)),
         LogEntry.newBuilder()

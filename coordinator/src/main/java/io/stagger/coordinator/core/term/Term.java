@@ -139,12 +139,26 @@ public final class Term {
       LogEntry.Builder entry,
       Consumer<EntryReply> onApplied,
       Consumer<Throwable> onFailure) {
-    if (pendingDecisions.add(description)) {
+    proposeOnce(description, description, entry, onApplied, onFailure);
+  }
+
+  /** Proposes a decision unless one with the same {@code key} is in flight. */
+  public void proposeExclusiveDecision(String key, String description, LogEntry.Builder entry) {
+    proposeOnce(key, description, entry, _ -> {}, _ -> {});
+  }
+
+  private void proposeOnce(
+      String key,
+      String description,
+      LogEntry.Builder entry,
+      Consumer<EntryReply> onApplied,
+      Consumer<Throwable> onFailure) {
+    if (pendingDecisions.add(key)) {
       LOG.info("{}", description);
       proposeEntry(
           entry,
-          onApplied.andThen(_ -> pendingDecisions.remove(description)),
-          onFailure.andThen(_ -> pendingDecisions.remove(description)));
+          onApplied.andThen(_ -> pendingDecisions.remove(key)),
+          onFailure.andThen(_ -> pendingDecisions.remove(key)));
     }
   }
 

@@ -46,6 +46,11 @@ final class Lineage {
     return neededTasks.get(key.phase()).get(key.task());
   }
 
+  /** Returns whether the end of {@code phase} deletes outputs of earlier phases. */
+  boolean releasesOutputs(int phase) {
+    return !chain.getPhase(phase).listReleasedOutputs().isEmpty();
+  }
+
   /** Adds the next phase of the chain. {@link #findNeededTasks} must follow. */
   void addPhase() {
     if (!phases.isEmpty()) {

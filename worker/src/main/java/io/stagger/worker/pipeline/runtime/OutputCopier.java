@@ -28,6 +28,7 @@ final class OutputCopier {
   private final OutputStore store;
   private final InputFetcher fetcher;
   private final Consumer<TaskReport> onCopied;
+  private final Consumer<TaskKey> onDropped;
   private final SequencedMap<TaskKey, CopyOrder> orders = new LinkedHashMap<>();
   private @Nullable Copy fetching;
   private boolean isWriting;
@@ -37,12 +38,14 @@ final class OutputCopier {
       StepChain chain,
       OutputStore store,
       InputFetcher fetcher,
-      Consumer<TaskReport> onCopied) {
+      Consumer<TaskReport> onCopied,
+      Consumer<TaskKey> onDropped) {
     this.executor = executor;
     this.chain = chain;
     this.store = store;
     this.fetcher = fetcher;
     this.onCopied = onCopied;
+    this.onDropped = onDropped;
   }
 
   void applyOrders(Orders message) {
@@ -83,6 +86,8 @@ final class OutputCopier {
             isWriting = false;
             if (isWritten) {
               onCopied.accept(copy.order.getReport());
+            } else {
+              onDropped.accept(copy.key);
             }
             advanceCopies();
           });

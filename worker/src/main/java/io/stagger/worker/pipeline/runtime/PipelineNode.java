@@ -110,7 +110,9 @@ public final class PipelineNode implements FailureDetector.Listener {
             blockWriter,
             bufferBytes,
             reports);
-    copier = new OutputCopier(services.executor, chain, store, fetcher, this::onCopied);
+    copier =
+        new OutputCopier(
+            services.executor, chain, store, fetcher, this::onCopied, this::onCopyDropped);
   }
 
   /** Starts to handle messages. Tasks wait for {@link #startPipeline}. */
@@ -212,6 +214,10 @@ public final class PipelineNode implements FailureDetector.Listener {
   private void onCopied(TaskReport report) {
     queue.addReport(report);
     reports.addMessage(PipelineMessage.newBuilder().setCopied(TaskKey.of(report).toReference()));
+  }
+
+  private void onCopyDropped(TaskKey key) {
+    reports.addMessage(PipelineMessage.newBuilder().setDroppedCopy(key.toReference()));
   }
 
   private void advanceWork() {
@@ -359,7 +365,15 @@ public final class PipelineNode implements FailureDetector.Listener {
           host.applySetup(message.getSetup());
         }
       }
-      case INVENTORY, BATCH, REPORT, STORING, COPIED, LOST_OUTPUTS, SPILL_FAILURE, BODY_NOT_SET -> {
+      case INVENTORY,
+          BATCH,
+          REPORT,
+          STORING,
+          COPIED,
+          DROPPED_COPY,
+          LOST_OUTPUTS,
+          SPILL_FAILURE,
+          BODY_NOT_SET -> {
         if (isCurrent && scheduler != null) {
           scheduler.onMessage(sender, message);
         }

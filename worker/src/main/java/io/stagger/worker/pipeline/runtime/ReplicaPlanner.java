@@ -6,9 +6,11 @@ import io.stagger.worker.pipeline.proto.TaskReport;
 import io.stagger.worker.runtime.Topology;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -25,6 +27,10 @@ final class ReplicaPlanner {
   private final Topology topology;
   private final Lineage lineage;
   private final Map<TaskKey, PendingCopy> pendingCopies = new HashMap<>();
+
+  /** These stay pending, so that they are not ordered again. */
+  private final Set<TaskKey> droppedCopies = new HashSet<>();
+
   private BitSet livePhases = new BitSet();
   private int nextTarget;
   private boolean copiesAllOutputs;
@@ -52,6 +58,20 @@ final class ReplicaPlanner {
       pendingCopies.remove(key);
       lineage.getOutputs(key.phase()).addReplica(key.task(), target.slot);
     }
+  }
+
+  void onDropped(TaskKey key) {
+    droppedCopies.add(key);
+  }
+
+  /**
+   * Returns whether the end of {@code phase} must wait for the copies of its outputs, because it
+   * releases inputs. One lost output could then need all tasks of all earlier phases again.
+   */
+  boolean delaysEnd(int phase) {
+    return lineage.releasesOutputs(phase)
+        && pendingCopies.keySet().stream()
+            .anyMatch(key -> key.phase() == phase && !droppedCopies.contains(key));
   }
 
   /** Cancels the copies that cannot end or have no use, and orders those that are missing. */

@@ -180,6 +180,8 @@ final class Scheduler {
       queue.storingTasks.add(key);
     } else if (message.hasCopied()) {
       replicas.onCopied(TaskKey.of(message.getCopied()), queue);
+    } else if (message.hasDroppedCopy()) {
+      replicas.onDropped(TaskKey.of(message.getDroppedCopy()));
     } else if (message.hasLostOutputs()) {
       applyLoss(queue, message.getLostOutputs());
     } else {
@@ -461,7 +463,7 @@ final class Scheduler {
             listReports(index).stream().flatMap(report -> report.getBlocksList().stream()).toList();
         services.host.commitBlocks(completion, blocks, this::onCommitRejected);
       }
-    } else if (reducedPhaseCount <= index) {
+    } else if (reducedPhaseCount <= index && !replicas.delaysEnd(index)) {
       reducedPhaseCount = index + 1;
       Phase phase = chain.getPhase(index);
       List<TaskReport> reports = listReports(index);
