@@ -32,11 +32,18 @@ final class DecompressedSource implements ByteSource {
       stream.skipNBytes(position);
     }
     while (target.hasRemaining()) {
-      int length = stream.read(chunk, 0, Math.min(chunk.length, target.remaining()));
+      int length =
+          target.hasArray()
+              ? stream.read(
+                  target.array(), target.arrayOffset() + target.position(), target.remaining())
+              : stream.read(chunk, 0, Math.min(chunk.length, target.remaining()));
       if (length < 0) {
         return;
+      } else if (target.hasArray()) {
+        target.position(target.position() + length);
+      } else {
+        target.put(chunk, 0, length);
       }
-      target.put(chunk, 0, length);
       streamPosition += length;
     }
   }

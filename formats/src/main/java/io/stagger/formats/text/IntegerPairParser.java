@@ -14,6 +14,12 @@ final class IntegerPairParser {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ZEROS = 0x3030303030303030L;
+  private static final long ZEROS_AND_LINE_FEED = 0x0A30303030303030L;
+  private static final int MAX_LOW_DIGIT_COUNT = 7;
+
+  /** No change of the low digits of such an id can overflow. */
+  private static final int MAX_SAFE_DIGIT_COUNT = 18;
+
   private static final long MAX_UNSIGNED_PREFIX = Long.divideUnsigned(-1, 10_000);
   private static final long[] POWERS_OF_TEN = {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
@@ -59,11 +65,61 @@ final class IntegerPairParser {
       if (end == middle + 1 || bytes[lineFeed] != '\n' || lineFeed >= limit) {
         break;
       }
+      int lineLength = lineFeed + 1 - position;
       position = lineFeed + 1;
+      // The first digit is part of the common start, so that it is no leading zero.
+      int digitCount = Math.min(end - middle - 2, MAX_LOW_DIGIT_COUNT);
+      if (row > firstRow
+          && firstIds[row] == firstIds[row - 1]
+          && lineFeed == end
+          && bytes[middle + 1] != '-'
+          && end - middle <= MAX_SAFE_DIGIT_COUNT
+          && lineLength > Long.BYTES
+          && lineLength - 1 - digitCount <= 2 * Long.BYTES) {
+        int maxCount = Math.min(EdgeBatch.CAPACITY - 1 - row, (limit - position) / lineLength);
+        int count =
+            parseSimilarLines(
+                bytes, position, lineLength, digitCount, secondIds, row + 1, maxCount);
+        for (int endRow = row + count; row != endRow; row++) {
+          firstIds[row + 1] = firstIds[row];
+        }
+        position += count * lineLength;
+      }
     }
     lines.setPosition(position);
     batch.count = row;
     return row > firstRow;
+  }
+
+  /**
+   * Parses the lines from {@code start} that differ from the previous one only in its last {@code
+   * digitCount} digits, as the links within a site do. Returns their count.
+   */
+  private static int parseSimilarLines(
+      byte[] bytes, int start, int lineLength, int digitCount, long[] ids, int row, int maxCount) {
+    int commonLength = lineLength - 1 - digitCount;
+    long headMask = commonLength >= 8 ? -1 : ~(-1L << (8 * commonLength));
+    long tailMask = commonLength <= 8 ? 0 : -1L >>> (128 - 8 * commonLength);
+    long head = (long) WORDS.get(bytes, start - lineLength);
+    long tail = (long) WORDS.get(bytes, start - lineLength + 8);
+    // The last word of a line, with its digits as numbers and all other bytes as 0.
+    long endMask = -1L << (8 * (MAX_LOW_DIGIT_COUNT - digitCount));
+    long previousEnd = ((long) WORDS.get(bytes, start - 8) ^ ZEROS_AND_LINE_FEED) & endMask;
+    long highPart = ids[row - 1] - convertDigits(previousEnd << 8, 8);
+    int count = 0;
+    for (int position = start; count != maxCount; position += lineLength) {
+      long end =
+          ((long) WORDS.get(bytes, position + lineLength - 8) ^ ZEROS_AND_LINE_FEED) & endMask;
+      long mismatch =
+          (((long) WORDS.get(bytes, position) ^ head) & headMask)
+              | (((long) WORDS.get(bytes, position + 8) ^ tail) & tailMask)
+              | (((end + 0x7F76767676767676L) | end) & 0x8080808080808080L);
+      if (mismatch != 0) {
+        break;
+      }
+      ids[row + count++] = highPart + convertDigits(end << 8, 8);
+    }
+    return count;
   }
 
   /**

@@ -175,13 +175,24 @@ final class LineBuffer {
    * Throws if the window has a NUL byte from {@code from} to {@code to}, as a crash leaves them.
    */
   void checkNoNulByte(int from, int to) {
-    int index = findByte((byte) 0, from, to);
+    int index = hasNulByte(from, to) ? findByte((byte) 0, from, to) : to;
     if (index < to) {
       UnsupportedFormats.checkFormat(file);
       throw createError(
           origin + index,
           "found a NUL byte; the file is damaged, or is neither UTF-8 text nor in a supported binary format");
     }
+  }
+
+  /** Has no early exit, so that the compiler vectorizes it. */
+  private boolean hasNulByte(int from, int to) {
+    int end = to - (to - from) % Long.BYTES;
+    long matches = 0;
+    for (int index = from; index < end; index += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, index);
+      matches |= (word - ONES) & ~word;
+    }
+    return (matches & (ONES << 7)) != 0 || findByte((byte) 0, end, to) < to;
   }
 
   /**

@@ -55,6 +55,37 @@ class TextEdgeReaderTest {
   }
 
   @Test
+  void distinguishesLinesThatDifferInOneDigit() {
+    Random random = new Random(3);
+    List<String> expected = new ArrayList<>();
+    StringBuilder digits = new StringBuilder("1".repeat(19));
+    String source = "5";
+    for (int row = 0, length = 1; row < 40_000; row++) {
+      int index = random.nextInt(length);
+      digits.setCharAt(
+          index, (char) random.nextInt(index == 0 ? '1' : '0', index == 0 ? '9' : ':'));
+      length = random.nextInt(12) == 0 ? random.nextInt(1, 20) : length;
+      source = random.nextInt(30) == 0 ? "7".repeat(random.nextInt(1, 16)) : source;
+      expected.add(source + "|" + (row / 50 % 9 == 8 ? "-" : "") + digits.substring(0, length));
+    }
+    InputFile file = createFile(String.join("\n", expected).replace('|', '\t'));
+
+    assertThat(readEdges(file, RowShape.EDGE, Map.of(), WHOLE_FILE)).isEqualTo(expected);
+    assertThat(readEdges(file, RowShape.EDGE, Map.of(), 50_001)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"123456:8\n", "1234567/\n", "1234567x\n", "12345678x", "123\0" + "5678\n"})
+  void rejectsALineThatResemblesThePreviousOnes(String end) {
+    String lines = "1234567\t12345678\n".repeat(9000);
+    InputFile file = createFile(lines + "1234567\t" + end + lines);
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), WHOLE_FILE))
+        .hasMessageContaining("line 9001");
+  }
+
+  @Test
   void distinguishesSourcesWithCommonPrefix() {
     Random random = new Random(2);
     List<String> expected = new ArrayList<>();
