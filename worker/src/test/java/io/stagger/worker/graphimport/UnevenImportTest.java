@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports whose workers or tasks have unequal speeds. Durations are simulated time. */
 class UnevenImportTest {
@@ -50,23 +49,11 @@ class UnevenImportTest {
   }
 
   @Test
-  void slowWorkerBuildsFewerUnits() throws IOException {
-    assertThat(countBuildsOfSlowWorker()).isLessThanOrEqualTo(8);
-  }
-
-  @Test
-  void workerThatSlowsDownDuringClusteringBuildsFewerUnits() throws IOException {
-    assertThat(countBuildsAfterSlowdownDuringClustering()).isLessThanOrEqualTo(8);
-  }
-
-  @Test
-  @ExpectedToFail("the slow worker builds 3 units")
   void slowWorkerBuildsUnitsInProportionToItsSpeed() throws IOException {
     assertThat(countBuildsOfSlowWorker()).isBetween(4, 8);
   }
 
   @Test
-  @ExpectedToFail("the slow worker builds no unit")
   void workerThatSlowsDownDuringClusteringBuildsUnitsInProportionToItsSpeed() throws IOException {
     assertThat(countBuildsAfterSlowdownDuringClustering()).isBetween(4, 8);
   }

@@ -61,6 +61,17 @@ final class InputFetcher {
     this.onLost = onLost;
   }
 
+  /** Sends an empty request to each worker, unless this fetcher has sent a request. */
+  void openConnections() {
+    int slotCount = nextRequestId == 0 ? topology.getWorkerCount() : 0;
+    for (int distance = 1; distance < slotCount; distance++) {
+      int slot = (topology.getLocalWorker() + distance) % slotCount;
+      if (topology.isLive(slot)) {
+        sendRequest(slot, FetchRequest.getDefaultInstance());
+      }
+    }
+  }
+
   void addBatch(InputBatch batch) {
     batches.add(batch);
     batch.requestNanos = loop.nanoTime();
@@ -207,9 +218,13 @@ final class InputFetcher {
               .addAllTasks(part.tasks));
     }
     requests.put(nextRequestId, request);
+    sendRequest(request.slot, content.build());
+  }
+
+  private void sendRequest(int slot, FetchRequest content) {
     channel.send(
-        request.slot,
+        slot,
         FetchMessage.newBuilder().setRequestId(nextRequestId++).setRequest(true).build(),
-        ByteBuffer.wrap(content.build().toByteArray()));
+        ByteBuffer.wrap(content.toByteArray()));
   }
 }

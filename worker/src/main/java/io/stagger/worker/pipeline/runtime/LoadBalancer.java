@@ -1,6 +1,7 @@
 package io.stagger.worker.pipeline.runtime;
 
 import io.stagger.worker.pipeline.proto.TaskTimes;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,12 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives free threads the tasks that would end last. A task that has not started moves, and one that
- * has started runs twice. A task stays if its worker would take longer to send the input than to
- * run it, which is measured by running one such task of each phase twice.
+ * has started runs twice.
+ *
+ * <p>A task never leaves the holder of its input, whose link may be slower than its threads. It
+ * runs twice if sending the input is cheaper than running it, which is measured by one such task of
+ * each phase, and only as many do at once as keep that link busy.
  */
 final class LoadBalancer {
   /** A task must be able to end this much sooner elsewhere, since its estimates are inexact. */
-  private static final double MOVE_FACTOR = 1.3;
+  static final double MOVE_FACTOR = 1.3;
 
   private static final Duration MIN_GAIN = Duration.ofMillis(10);
   private static final double MAX_SLOWDOWN = 8;
@@ -53,6 +57,10 @@ final class LoadBalancer {
   /** The sender's part of the fastest transfer of a moved task's input. */
   private double sendNanosPerByte = Double.POSITIVE_INFINITY;
 
+  // The totals of all such transfers.
+  private double transferNanos;
+  private double transferBytes;
+
   /** A worker may delay its reports by {@code reportDelay}. */
   LoadBalancer(Duration reportDelay) {
     minGainNanos = (double) MIN_GAIN.plus(reportDelay).toNanos();
@@ -67,6 +75,8 @@ final class LoadBalancer {
     if (times.hasFetchNanos() && holder != null && !holder.equals(queue)) {
       double nanosPerByte = (double) times.getFetchNanos() / (double) task.pieceBytes();
       sendNanosPerByte = Math.min(sendNanosPerByte, nanosPerByte / 2 / holder.slowdown);
+      transferNanos += (double) times.getFetchNanos();
+      transferBytes += (double) task.pieceBytes();
     } else if (times.hasFetchNanos()) {
       totals.fetchNanos += (double) times.getFetchNanos();
       totals.fetchCount++;
@@ -82,6 +92,8 @@ final class LoadBalancer {
 
   /** Balances {@code queues}, all of which accept tasks. Only tasks that have their inputs move. */
   void balanceQueues(List<SlotQueue> queues, Predicate<TaskKey> hasInputs, long nowNanos) {
+    SplitBalancer.balanceSplits(
+        queues, task -> getTotals(task).estimateThreadNanos(task), minGainNanos, nowNanos);
     List<SlotQueue> thieves =
         new ArrayList<>(queues.stream().filter(SlotQueue::hasFreeThread).toList());
     if (thieves.isEmpty()) {
@@ -90,15 +102,28 @@ final class LoadBalancer {
     thieves.sort(Comparator.comparingDouble(queue -> queue.slowdown));
     BitSet thiefSlots = new BitSet();
     thieves.forEach(thief -> thiefSlots.set(thief.slot));
-    for (Candidate candidate : listCandidates(queues, nowNanos)) {
+    Int2IntOpenHashMap repeatCountsByHolder = new Int2IntOpenHashMap();
+    for (Candidate candidate : listCandidates(queues, repeatCountsByHolder, nowNanos)) {
       PlannedTask task = candidate.entry.task;
       PhaseTotals totals = getTotals(task);
-      boolean isProbe = task.holderSlot() == candidate.victim.slot && !isWorthSending(candidate);
+      boolean isAtHolder = task.holderSlot() == candidate.victim.slot;
+      boolean isProbe = isAtHolder && !isWorthSending(candidate);
+      double fetchNanos = totals.estimateFetchNanos();
+      if (isAtHolder && !isProbe) {
+        double nanos = transferNanos / transferBytes * (double) task.pieceBytes();
+        double backlogNanos = nanos * repeatCountsByHolder.get(task.holderSlot());
+        if (backlogNanos > totals.estimateThreadNanos(task)) {
+          continue;
+        }
+        fetchNanos = Math.max(fetchNanos, backlogNanos + nanos);
+      }
       SlotQueue thief =
-          isProbe && totals.hasProbe ? null : findThief(candidate, thieves, thiefSlots);
+          isProbe && totals.hasProbe ? null : findThief(candidate, fetchNanos, thieves, thiefSlots);
       if (thief != null && hasInputs.test(task.key())) {
         totals.hasProbe |= isProbe;
-        if (!candidate.entry.isStarted && !isProbe) {
+        if (isAtHolder) {
+          repeatCountsByHolder.addTo(task.holderSlot(), 1);
+        } else if (!candidate.entry.isStarted) {
           candidate.victim.cancelTask(task.key(), nowNanos);
         }
         thief.addTask(task, nowNanos);
@@ -120,7 +145,7 @@ final class LoadBalancer {
   }
 
   private @Nullable SlotQueue findThief(
-      Candidate candidate, List<SlotQueue> thieves, BitSet thiefSlots) {
+      Candidate candidate, double fetchNanos, List<SlotQueue> thieves, BitSet thiefSlots) {
     PlannedTask task = candidate.entry.task;
     PhaseTotals totals = getTotals(task);
     BitSet readers = task.readers();
@@ -128,8 +153,7 @@ final class LoadBalancer {
       return null;
     }
     for (SlotQueue thief : thieves) {
-      double nanos =
-          totals.estimateFetchNanos() + thief.slowdown * totals.estimateThreadNanos(task);
+      double nanos = fetchNanos + thief.slowdown * totals.estimateThreadNanos(task);
       if (candidate.remainingNanos <= MOVE_FACTOR * nanos + minGainNanos) {
         return null;
       } else if (task.canRunOn(thief.slot) && !thief.hasTask(task.key())) {
@@ -139,8 +163,12 @@ final class LoadBalancer {
     return null;
   }
 
-  /** Returns the latest first. A task that runs twice comes last, and gets no third run. */
-  private List<Candidate> listCandidates(List<SlotQueue> queues, long nowNanos) {
+  /**
+   * Returns the latest first. A task that runs twice comes last, gets no third run, and is counted
+   * in {@code repeatCountsByHolder}.
+   */
+  private List<Candidate> listCandidates(
+      List<SlotQueue> queues, Int2IntOpenHashMap repeatCountsByHolder, long nowNanos) {
     Map<TaskKey, Candidate> candidates = new LinkedHashMap<>();
     for (SlotQueue queue : queues) {
       double[] threadNanos = new double[queue.threadCount];
@@ -164,7 +192,10 @@ final class LoadBalancer {
           candidates.merge(
               entry.task.key(),
               new Candidate(queue, entry, threadNanos[index % queue.threadCount]),
-              (first, _) -> new Candidate(first.victim, first.entry, 0));
+              (first, _) -> {
+                repeatCountsByHolder.addTo(first.entry.task.holderSlot(), 1);
+                return new Candidate(first.victim, first.entry, 0);
+              });
         }
       }
     }

@@ -57,6 +57,15 @@ public final class PipelineNode implements FailureDetector.Listener {
   /** The setup usually arrives from the stage, and an announcement from the scheduler. */
   private static final Duration REQUEST_DELAY = Duration.ofSeconds(1);
 
+  /**
+   * A suspicion repeats all tasks of a worker, so the silence that causes one grows with the age of
+   * the pipeline, by this fraction.
+   */
+  private static final int AGE_DIVISOR = 16;
+
+  /** A scheduler that starts a phase is silent for a time that grows with its task count. */
+  private static final Duration SILENCE_PER_WORKER = Duration.ofMillis(4);
+
   /** The progress that remains after each phase, since their number is not known. */
   private static final double REMAINING_FRACTION = 0.7;
 
@@ -72,6 +81,7 @@ public final class PipelineNode implements FailureDetector.Listener {
   private final ReportBuffer reports;
   private final TaskQueue queue;
   private final OutputCopier copier;
+  private final long startNanos;
   private @Nullable Scheduler scheduler;
   private int[] successors = {};
   private int term;
@@ -87,6 +97,7 @@ public final class PipelineNode implements FailureDetector.Listener {
     this.host = host;
     this.store = store;
     topology = services.topology;
+    startNanos = services.loop.nanoTime();
     channel = services.messenger.getChannel(Envelope.Channel.CONTROL);
     Channel<FetchMessage> fetches = services.messenger.getChannel(Envelope.Channel.EXCHANGE);
     chain = new StepChain(services.executor, this::onStep);
@@ -178,6 +189,14 @@ public final class PipelineNode implements FailureDetector.Listener {
 
   @Override
   public void onTick() {
+    Duration age = Duration.ofNanos(services.loop.nanoTime() - startNanos);
+    services.detector.setQueueDelay(
+        age.dividedBy(AGE_DIVISOR)
+            .plus(SILENCE_PER_WORKER.multipliedBy(topology.getWorkerCount())));
+    // The first phase exchanges nothing, so its end has time for the handshakes.
+    if (chain.getStepCount() == 1 && age.compareTo(REQUEST_DELAY) > 0 && queue.isIdle()) {
+      fetcher.openConnections();
+    }
     if (scheduler != null) {
       scheduler.onTick();
     } else if (isStarted() && term > 0 && findRank() >= 0) {

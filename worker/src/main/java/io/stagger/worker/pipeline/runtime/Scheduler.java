@@ -414,7 +414,7 @@ final class Scheduler {
         bytesBySlot
             .keySet()
             .intStream()
-            .filter(slot -> slot >= 0 && bytesBySlot.get(slot) > pieceBytes * 2 / 3)
+            .filter(slot -> slot >= 0 && bytesBySlot.get(slot) > pieceBytes / 2)
             .findAny()
             .orElse(-1);
     Optional<PipelineHost.Source> source = findSource(key);

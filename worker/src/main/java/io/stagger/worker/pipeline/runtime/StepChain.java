@@ -1,6 +1,5 @@
 package io.stagger.worker.pipeline.runtime;
 
-import com.google.protobuf.ByteString;
 import io.stagger.worker.pipeline.Phase;
 import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.proto.PhaseResult;
@@ -28,22 +27,16 @@ final class StepChain {
     this.onStep = onStep;
   }
 
-  /** Adds the first phase, or the step that a result has given. */
+  /** Adds the first phase. */
   void addStep(Step step) {
-    if (step instanceof Phase phase && indexesByName.put(phase.getName(), steps.size()) != null) {
-      throw new IllegalStateException("two phases are named " + phase.getName());
-    }
-    steps.add(step);
-    isPlanning = false;
-    planNextStep();
-    onStep.accept(step);
+    addSteps(List.of(step));
   }
 
   /** Ignores a result that is known. Results arrive without gaps. */
   void addResult(PhaseResult result) {
     if (result.getPhase() == results.size()) {
       results.add(result);
-      planNextStep();
+      planNextSteps();
     }
   }
 
@@ -76,16 +69,37 @@ final class StepChain {
     return Objects.requireNonNull(indexesByName.get(name), name);
   }
 
-  private void planNextStep() {
+  private void addSteps(List<Step> newSteps) {
+    for (Step step : newSteps) {
+      if (step instanceof Phase phase && indexesByName.put(phase.getName(), steps.size()) != null) {
+        throw new IllegalStateException("two phases are named " + phase.getName());
+      }
+      steps.add(step);
+      onStep.accept(step);
+    }
+    isPlanning = false;
+    planNextSteps();
+  }
+
+  /** A worker without tasks gets no results, and catches up in one task. */
+  private void planNextSteps() {
     if (!isPlanning && !steps.isEmpty() && steps.size() <= results.size()) {
       isPlanning = true;
-      Phase phase = (Phase) steps.getLast();
-      ByteString result = results.get(steps.size() - 1).getContent();
+      Step lastStep = steps.getLast();
+      List<PhaseResult> newResults = listResults(steps.size() - 1);
       executor.submitTask(
           TaskExecutor.Priority.URGENT,
           "plan phase",
-          () -> phase.planNextStep(result.toByteArray()),
-          this::addStep);
+          () -> {
+            List<Step> newSteps = new ArrayList<>();
+            Step step = lastStep;
+            for (PhaseResult result : newResults) {
+              step = ((Phase) step).planNextStep(result.getContent().toByteArray());
+              newSteps.add(step);
+            }
+            return newSteps;
+          },
+          this::addSteps);
     }
   }
 }

@@ -105,6 +105,11 @@ final class TaskQueue {
     reports.put(TaskKey.of(report), report);
   }
 
+  /** Returns whether this worker has ended a task, and has no other. */
+  boolean isIdle() {
+    return entries.isEmpty() && !reports.isEmpty();
+  }
+
   List<TaskRef> listUnfinishedTasks() {
     return entries.stream().map(entry -> entry.key.toReference()).toList();
   }

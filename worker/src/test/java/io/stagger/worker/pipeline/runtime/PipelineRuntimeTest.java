@@ -164,6 +164,27 @@ class PipelineRuntimeTest {
   }
 
   @Test
+  void theNeighborsOfASlowWorkerReadItsLocalShards() {
+    scenario.readers =
+        task -> {
+          BitSet readers = new BitSet();
+          readers.set(Math.min(task / 8, WORKER_COUNT - 2) + (task % 8 < 4 ? 0 : 1));
+          readers.set(task / 8);
+          readers.set(Math.max(0, task / 8 - (task % 8 < 4 ? 1 : 0)));
+          return readers;
+        };
+    scenario.harness.getProcess(7).setSlowdown(5);
+    scenario.startPipeline();
+
+    scenario.verifyResult();
+
+    assertThat(scenario.runs.stream().filter(run -> run.phase() == 0 && run.slot() == 7))
+        .hasSizeLessThanOrEqualTo(3);
+    assertThat(scenario.runs.stream().filter(run -> run.phase() == 0))
+        .allMatch(run -> scenario.readers.apply(run.task()).get(run.slot()));
+  }
+
+  @Test
   void restartsWhenNoWorkerCanReadALostSplit() {
     scenario.readers = task -> BitSet.valueOf(new long[] {1L << (task % WORKER_COUNT)});
     scenario.startPipeline();
