@@ -16,13 +16,10 @@ import io.stagger.api.exact.ShardedRoundJob;
 import io.stagger.api.points.PointDataset;
 import io.stagger.api.points.PointPartition;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongFunction;
-import java.util.function.UnaryOperator;
 
 /** The sequence of rounds of one job: seeding, Lloyd's updates, and the final labelling. */
 final class KMeansJob implements ShardedRoundJob<KMeansModel> {
@@ -32,6 +29,7 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
   private static final int GROUPS_PER_MAPPER = 32;
 
   private final JobContext context;
+  private final SeedRounds seedRounds;
   private final int clusterCount;
   private final int dimensionCount;
 
@@ -42,6 +40,7 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
       Multiplier multiplier,
       LongFunction<CacheBudget> budgetFactory) {
     context = new JobContext(settings, dataset, multiplier, budgetFactory);
+    seedRounds = new SeedRounds(context);
     clusterCount = settings.clusterCount();
     dimensionCount = dataset.dimensionCount();
   }
@@ -92,9 +91,13 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
   @Override
   public KMeansModel createInitialModel() {
     Centroids initial = context.settings.initialCentroids();
-    return continueSeeding(
-        initial == null ? new Centroids(new float[0], dimensionCount) : initial,
-        SeedProgress.createFirst(dimensionCount));
+    return initial == null
+        ? createSeedingModel(SeedProgress.chooseEventsPerInterval(context))
+        : createFirstRound(initial);
+  }
+
+  Seeding createSeedingModel(int eventsPerInterval) {
+    return seedRounds.createFirstModel(eventsPerInterval);
   }
 
   @Override
@@ -119,9 +122,14 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
   }
 
   @Override
-  public ByteBuffer reduceShard(KMeansModel model, RowTable total) {
+  public boolean hasSingleShard(KMeansModel model) {
+    return model instanceof Seeding seeding && seeding.isSampling();
+  }
+
+  @Override
+  public ByteBuffer reduceShard(KMeansModel model, RowTable total, ParallelLoop loop) {
     return switch (model) {
-      case Seeding _ -> ShardUpdate.encodeRows(total, UnaryOperator.identity());
+      case Seeding seeding -> seedRounds.reduceShard(seeding, total, loop);
       case Lloyd lloyd when lloyd.isLastRound() ->
           ShardUpdate.encodeRows(total, sums -> new long[] {sums[sums.length - 1]});
       case Lloyd lloyd -> CentroidUpdate.encodeShard(lloyd.centroids(), total, context);
@@ -168,52 +176,13 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
   }
 
   private KMeansModel assembleSeeds(Seeding model, List<ByteBuffer> updates, ParallelLoop loop) {
-    List<SeedCandidate> candidates = new ArrayList<>();
-    TreeMap<Long, ByteBuffer> otherRows = new TreeMap<>();
-    ShardUpdate.decodeRows(
-        updates,
-        (key, sums) -> {
-          if (key >= 0) {
-            candidates.add(SeedCandidate.wrapSums(key, sums));
-          } else {
-            otherRows.put(key, sums);
-          }
-        });
-    Centroids seeds = model.centroids();
-    if (seeds.getCount() == 0 || model.inertia() > 0) {
-      return replayInterval(model, candidates, loop);
-    }
-    ByteBuffer inertiaSums = otherRows.get(KMeansMapper.INERTIA_KEY);
-    double inertia = inertiaSums == null ? 0 : decodeInertia(inertiaSums);
-    if (inertia > 0) {
-      Seeding measured = new Seeding(seeds, inertia, model.progress());
-      boolean hasAllCandidates = SeedSelector.decodeAssumedInertia(otherRows.firstKey()) <= inertia;
-      return hasAllCandidates ? replayInterval(measured, candidates, loop) : measured;
-    }
-    // The input has fewer than k distinct points. The extra clusters stay empty.
-    float[] values = new float[clusterCount * dimensionCount];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = seeds.getValues()[index % seeds.getValues().length];
-    }
-    return continueSeeding(new Centroids(values, dimensionCount), model.progress());
+    Seeding next = seedRounds.assembleModel(model, updates, loop);
+    return next.centroids().getCount() < clusterCount ? next : createFirstRound(next.centroids());
   }
 
-  private KMeansModel replayInterval(
-      Seeding model, List<SeedCandidate> candidates, ParallelLoop loop) {
-    SeedProgress progress = SeedReplay.replayInterval(model, candidates, context, loop);
-    return Double.isFinite(progress.startTime())
-        ? new Seeding(model.centroids(), model.inertia(), progress)
-        : continueSeeding(
-            progress.appendSeedsTo(model.centroids()),
-            SeedProgress.createFirst(progress.eventsPerInterval(), dimensionCount));
-  }
-
-  private KMeansModel continueSeeding(Centroids seeds, SeedProgress firstProgress) {
-    context.seedingSearch.releaseMemory();
-    return seeds.getCount() < clusterCount
-        ? new Seeding(seeds, 0, firstProgress)
-        : new Lloyd(
-            context.settings.applyMetric(seeds), seeds, 0, context.settings.maxRounds() == 0, 0);
+  private Lloyd createFirstRound(Centroids seeds) {
+    return new Lloyd(
+        context.settings.applyMetric(seeds), seeds, 0, context.settings.maxRounds() == 0, 0);
   }
 
   private Lloyd createNextRound(Lloyd previous, CentroidUpdate update) {

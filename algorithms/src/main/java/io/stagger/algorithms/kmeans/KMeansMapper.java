@@ -67,6 +67,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
         if (seedSampler == null) {
           long firstIndex = sample == null ? partition.firstRow() : sample.firstIndex();
           seedSampler = new SeedSampler(sampledPoints, firstIndex, context);
+          context.search.samplePoints(sampledPoints);
         }
         seedSampler.mapModel(seeding);
       }
@@ -79,10 +80,8 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
   public void prepareNextMap(KMeansModel model) {
     if (model instanceof KMeansModel.Lloyd lloyd && choosePruning(lloyd) == Pruning.SORTED) {
       search.renewExpiringBounds(lloyd.computeId(), lloyd.centroids());
-    } else if (model instanceof KMeansModel.Seeding seeding
-        && !seeding.progress().batches().isEmpty()
-        && context.settings.maxRounds() > 0) {
-      search.cachePanels(seeding.progress().batches().getFirst().getSeeds());
+    } else if (model instanceof KMeansModel.Seeding && context.settings.maxRounds() > 0) {
+      search.cachePanels();
     }
   }
 

@@ -5,14 +5,21 @@ import io.stagger.algorithms.kmeans.centroids.Centroids;
 /** The state of a job between two rounds. */
 sealed interface KMeansModel {
   /**
-   * Fewer than k centroids are chosen. With none, the round fetches the first. Each later round
-   * sums the squared distances and samples candidates; see {@link SeedSelector}.
+   * Fewer than k centroids are chosen; see {@link SeedRounds}.
    *
-   * @param inertia the sum of the squared distances to the chosen centroids, or 0 if unknown
    * @param progress has the seeds that are chosen after {@code centroids}, at their weights
    */
-  record Seeding(Centroids centroids, double inertia, SeedProgress progress)
-      implements KMeansModel {}
+  record Seeding(Centroids centroids, SeedProgress progress) implements KMeansModel {
+    /** Returns whether the round samples candidates. If not, it fetches the accepted rows. */
+    boolean isSampling() {
+      return progress.decision().acceptedRows().isEmpty();
+    }
+
+    /** Returns the sum of the squared distances to {@code centroids}, or 0 if that is unknown. */
+    double getInertia() {
+      return progress.decision().inertia();
+    }
+  }
 
   /**
    * A round of Lloyd's algorithm.

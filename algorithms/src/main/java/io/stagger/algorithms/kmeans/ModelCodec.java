@@ -3,7 +3,6 @@ package io.stagger.algorithms.kmeans;
 import io.stagger.algorithms.kmeans.KMeansModel.Finished;
 import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
 import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
-import io.stagger.algorithms.kmeans.SeedProgress.Rejection;
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.encoding.WordReader;
 import io.stagger.api.exact.ModelPart;
@@ -14,9 +13,6 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -94,30 +90,6 @@ final class ModelCodec {
     }
   }
 
-  private record Rejections(Map<Long, Rejection> byRow) implements ModelPart {
-    @Override
-    public long estimateBytes() {
-      return (long) byRow.size() * (Long.BYTES + 2 * Double.BYTES + Integer.BYTES);
-    }
-
-    @Override
-    public ByteBuffer encode() {
-      ByteBuffer target = allocateBytes(Math.toIntExact(estimateBytes()));
-      byRow.forEach((row, rejection) ->
-          target
-              .putLong(row)
-              .putDouble(rejection.time())
-              .putDouble(rejection.weight())
-              .putInt(rejection.count()));
-      return target.flip();
-    }
-
-    @Override
-    public List<ResultPart> listResultParts() {
-      return List.of();
-    }
-  }
-
   private ModelCodec() {}
 
   static List<ModelPart> listParts(KMeansModel model, KMeansSettings settings) {
@@ -143,7 +115,7 @@ final class ModelCodec {
     int kind = reader.getInt();
     Centroids centroids = new Centroids(reader.getFloats(reader.getInt()), dimensionCount);
     if (kind == SEEDING) {
-      return new Seeding(centroids, reader.getDouble(), decodeProgress(reader, dimensionCount));
+      return new Seeding(centroids, decodeProgress(reader, dimensionCount));
     }
     if (version == ORDERED_VERSION) {
       reader.getFloats(centroids.getCount());
@@ -167,22 +139,15 @@ final class ModelCodec {
         listRanges(
             target -> target.putInt(VERSION).putInt(SEEDING),
             model.centroids(),
-            target -> target.putDouble(model.inertia()).putInt(progress.batches().size()),
+            target -> target.putInt(progress.batches().size()),
             null);
     progress
         .batches()
         .forEach(batch -> parts.addAll(listRanges(_ -> {}, batch.getSeeds(), _ -> {}, null)));
     parts.addAll(
         listRanges(
-            _ -> {},
-            progress.tail(),
-            target ->
-                target
-                    .putInt(progress.eventsPerInterval())
-                    .putDouble(progress.startTime())
-                    .putInt(progress.rejections().size()),
-            null));
-    parts.add(new Rejections(progress.rejections()));
+            _ -> {}, progress.tail(), target -> target.putInt(progress.eventsPerInterval()), null));
+    parts.add(progress.decision());
     return parts;
   }
 
@@ -193,14 +158,7 @@ final class ModelCodec {
           new SeedBatches(new Centroids(reader.getFloats(reader.getInt()), dimensionCount)));
     }
     Centroids tail = new Centroids(reader.getFloats(reader.getInt()), dimensionCount);
-    int eventsPerInterval = reader.getInt();
-    double startTime = reader.getDouble();
-    NavigableMap<Long, Rejection> rejections = new TreeMap<>();
-    for (int count = reader.getInt(); count > 0; count--) {
-      rejections.put(
-          reader.getLong(), new Rejection(reader.getDouble(), reader.getDouble(), reader.getInt()));
-    }
-    return new SeedProgress(eventsPerInterval, startTime, batches, tail, rejections);
+    return new SeedProgress(reader.getInt(), batches, tail, SeedDecision.decode(reader));
   }
 
   private static List<ModelPart> listRoundParts(Lloyd round, int kind, KMeansSettings settings) {

@@ -20,7 +20,7 @@ final class SeedBatches {
 
   /** Lowers each of {@code distances} to the squared distance of that point to these seeds. */
   void lowerDistances(PointRows points, double[] distances, JobContext context) {
-    getSearch(context).lowerDistances(points, distances);
+    getSearch(context).lowerDistances(points, distances, seeds.getCount());
   }
 
   private synchronized SeedSearch getSearch(JobContext context) {

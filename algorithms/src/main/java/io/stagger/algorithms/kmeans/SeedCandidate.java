@@ -1,18 +1,23 @@
 package io.stagger.algorithms.kmeans;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import io.stagger.api.points.PointDataset;
 
 /**
  * A point that seeding may choose; see {@link SeedSelector}.
  *
  * @param row its index among the rows that the rounds use
- * @param weight its positive squared distance to the nearest seed of the earlier horizons
- * @param distance the least of its weight and its squared distance to the {@link
- *     SeedProgress#batches}
- * @param values its stored coordinates, in float16 if that is exact and shorter, or else float32
+ * @param sums a result of {@link #encodeSums}. The stored coordinates are in float16 if that is
+ *     exact and shorter, or else in float32.
  */
-record SeedCandidate(long row, double weight, double distance, ByteBuffer values) {
+record SeedCandidate(long row, long[] sums) {
+  /** The objects around one candidate in a table and in a replay. */
+  private static final int OVERHEAD_BYTES = 64;
+
+  static int estimateBytes(PointDataset dataset) {
+    return OVERHEAD_BYTES
+        + dataset.dimensionCount() * (dataset.isFloat16() ? Short.BYTES : Float.BYTES);
+  }
+
   /** Returns a row of sums: the coordinates, followed by {@code weight} and {@code distance}. */
   static long[] encodeSums(float[] point, double weight, double distance) {
     boolean isHalf =
@@ -35,23 +40,29 @@ record SeedCandidate(long row, double weight, double distance, ByteBuffer values
     return sums;
   }
 
-  /** Views {@code sums}, the little-endian bytes of a result of {@link #encodeSums}. */
-  static SeedCandidate wrapSums(long row, ByteBuffer sums) {
-    int valueBytes = sums.limit() - 2 * Double.BYTES;
-    return new SeedCandidate(
-        row,
-        sums.getDouble(valueBytes),
-        sums.getDouble(valueBytes + Double.BYTES),
-        sums.slice(0, valueBytes).order(ByteOrder.LITTLE_ENDIAN));
+  /** Returns its positive squared distance to the nearest seed of the earlier horizons. */
+  double getWeight() {
+    return Double.longBitsToDouble(sums[sums.length - 2]);
+  }
+
+  /**
+   * Returns the least of its weight and its squared distance to the {@link SeedProgress#batches}.
+   */
+  double getDistance() {
+    return Double.longBitsToDouble(sums[sums.length - 1]);
   }
 
   void copyValues(float[] target, int offset, int dimensionCount) {
-    if (values.limit() == getLongCount(dimensionCount, Float.BYTES) * Long.BYTES) {
-      values.asFloatBuffer().get(target, offset, dimensionCount);
+    if (sums.length - 2 == getLongCount(dimensionCount, Float.BYTES)) {
+      for (int index = 0; index < dimensionCount; index++) {
+        target[offset + index] =
+            Float.intBitsToFloat((int) (sums[index / 2] >>> (index % 2 * Integer.SIZE)));
+      }
       return;
     }
     for (int index = 0; index < dimensionCount; index++) {
-      target[offset + index] = Float.float16ToFloat(values.getShort(index * Short.BYTES));
+      target[offset + index] =
+          Float.float16ToFloat((short) (sums[index / 4] >>> (index % 4 * Short.SIZE)));
     }
   }
 

@@ -1,6 +1,6 @@
 package io.stagger.algorithms.kmeans;
 
-import io.stagger.algorithms.kmeans.SeedProgress.Rejection;
+import io.stagger.algorithms.kmeans.SeedDecision.Rejection;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.search.SeedSearch;
 import io.stagger.algorithms.kmeans.search.SeedWindow;
@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the events of one interval of {@link SeedProgress}. All threads prepare a {@link
@@ -19,15 +20,24 @@ import java.util.TreeMap;
  */
 final class SeedReplay {
 
+  /** In many dimensions, this many seeds reject most of the events that all seeds do. */
+  private static final int FILTER_SEED_COUNT = 4 * SeedSearch.BATCH_SIZE;
+
+  /** The filter encodes each point once more, so it starts with this many times its seeds. */
+  private static final int FILTER_SEEDS_PER_SEED = 8;
+
   private static final Comparator<Event> BY_TIME =
       Comparator.comparingDouble(Event::time).thenComparingLong(event -> event.candidate().row());
 
   private final JobContext context;
   private final ParallelLoop loop;
+  private final long roundSeed;
   private final double horizon;
   private final double endTime;
   private final NavigableMap<Long, Rejection> rejections;
   private final SeedSearch seeds;
+  private final List<Long> acceptedRows = new ArrayList<>();
+  private final PriorityQueue<Event> unfilteredEvents = new PriorityQueue<>(BY_TIME);
   private final PriorityQueue<Event> laterEvents = new PriorityQueue<>(BY_TIME);
 
   private record Event(
@@ -38,7 +48,7 @@ final class SeedReplay {
       SplittableRandom random) {
     /** Returns the weight without the seeds of this interval. */
     double getMaxWeight() {
-      return Math.min(weight, candidate.distance());
+      return Math.min(weight, candidate.getDistance());
     }
   }
 
@@ -51,9 +61,10 @@ final class SeedReplay {
     this.loop = loop;
     SeedProgress progress = model.progress();
     int previousCount = model.centroids().getCount();
-    horizon = SeedSelector.computeHorizon(previousCount, model.inertia(), context);
-    endTime = progress.computeEndTime(model.inertia(), horizon);
-    rejections = new TreeMap<>(progress.rejections());
+    roundSeed = SeedSelector.computeRoundSeed(context, previousCount);
+    horizon = SeedSelector.computeHorizon(previousCount, model.getInertia(), context);
+    endTime = progress.computeEndTime(model.getInertia(), horizon);
+    rejections = new TreeMap<>(progress.decision().rejections());
     int remainingCount =
         context.settings.clusterCount() - previousCount - progress.countBatchSeeds();
     int capacity =
@@ -64,25 +75,24 @@ final class SeedReplay {
     seeds.addSeeds(progress.tail().getValues(), 0, progress.tail().getCount());
   }
 
-  /**
-   * Returns the progress after the next interval of {@code model}, whose start time is infinite if
-   * it has reached the horizon or has all seeds.
-   */
-  static SeedProgress replayInterval(
+  /** Decides the next interval of {@code model}, whose inertia must be known. */
+  static SeedDecision replayInterval(
       KMeansModel.Seeding model,
       List<SeedCandidate> candidates,
       JobContext context,
       ParallelLoop loop) {
     SeedReplay replay = new SeedReplay(model, candidates.size(), context, loop);
-    long roundSeed = SeedSelector.computeRoundSeed(context, model.centroids().getCount());
+
     for (SeedCandidate candidate : candidates) {
       replay.addEvent(
-          candidate, SeedSelector.createRandom(roundSeed, candidate.row()), model.progress());
+          candidate,
+          SeedSelector.createRandom(replay.roundSeed, candidate.row()),
+          model.progress());
     }
-    while (!replay.seeds.isFull() && !replay.laterEvents.isEmpty()) {
+    while (!replay.seeds.isFull() && replay.peekEvent() != null) {
       replay.replayWindow();
     }
-    return replay.createProgress(model);
+    return replay.createDecision(model);
   }
 
   private void addEvent(SeedCandidate candidate, SplittableRandom random, SeedProgress progress) {
@@ -93,34 +103,62 @@ final class SeedReplay {
         var _ = random.nextDouble();
         var _ = random.nextExponential();
       }
-      laterEvents.add(
+      unfilteredEvents.add(
           new Event(rejection.time(), rejection.weight(), rejection.count(), candidate, random));
       return;
     }
-    double time = exponential / candidate.weight();
+    double time = exponential / candidate.getWeight();
     // A partition that has assumed a lower inertia sends more candidates.
-    if (exponential < horizon * candidate.weight() && progress.isInInterval(time, endTime)) {
-      laterEvents.add(new Event(time, candidate.weight(), 0, candidate, random));
+    if (exponential < horizon * candidate.getWeight() && progress.isInInterval(time, endTime)) {
+      unfilteredEvents.add(new Event(time, candidate.getWeight(), 0, candidate, random));
     }
   }
 
-  private SeedProgress createProgress(KMeansModel.Seeding model) {
-    SeedProgress previous = model.progress();
-    int seedCount = seeds.getSeedCount();
-    int batchSeedCount = seedCount - seedCount % SeedSearch.BATCH_SIZE;
-    List<SeedBatches> batches = new ArrayList<>(previous.batches());
-    if (batchSeedCount > 0) {
-      batches.add(new SeedBatches(seeds.copySeeds(0, batchSeedCount)));
+  private SeedDecision createDecision(KMeansModel.Seeding model) {
+    int seedCount =
+        model.centroids().getCount() + model.progress().countBatchSeeds() + seeds.getSeedCount();
+    return seedCount == context.settings.clusterCount() || Double.isInfinite(endTime)
+        ? SeedDecision.createLast(model.getInertia(), acceptedRows)
+        : new SeedDecision(model.getInertia(), endTime, rejections, acceptedRows);
+  }
+
+  /** Makes the next events ready for a window, without those that the first seeds reject. */
+  private void filterEvents() {
+    List<Event> events = new ArrayList<>();
+    while (events.size() < SeedWindow.MAX_POINT_COUNT && !unfilteredEvents.isEmpty()) {
+      events.add(unfilteredEvents.remove());
     }
-    boolean hasAllSeeds =
-        model.centroids().getCount() + previous.countBatchSeeds() + seedCount
-            == context.settings.clusterCount();
-    return new SeedProgress(
-        previous.eventsPerInterval(),
-        hasAllSeeds ? Double.POSITIVE_INFINITY : endTime,
-        batches,
-        seeds.copySeeds(batchSeedCount, seedCount),
-        rejections);
+    double[][] distances = new double[Math.ceilDiv(events.size(), SeedSearch.CHUNK_SIZE)][];
+    loop.forEachIndex(
+        distances.length,
+        chunk -> {
+          distances[chunk] =
+              listChunk(events, chunk).stream().mapToDouble(Event::getMaxWeight).toArray();
+          seeds.lowerDistances(decodeChunk(events, chunk), distances[chunk], FILTER_SEED_COUNT);
+        });
+    for (int index = 0; index < events.size(); index++) {
+      Event event = events.get(index);
+      double maxWeight = distances[index / SeedSearch.CHUNK_SIZE][index % SeedSearch.CHUNK_SIZE];
+      SplittableRandom random = SeedSelector.createRandom(roundSeed, event.candidate().row());
+      if (event.rejectionCount() > 0
+          || !SeedSelector.isRejectedUntilHorizon(random, event.weight(), maxWeight, horizon)) {
+        laterEvents.add(event);
+      }
+    }
+  }
+
+  /** Returns the earliest undecided event, or null. */
+  private @Nullable Event peekEvent() {
+    while (!unfilteredEvents.isEmpty()
+        && (laterEvents.isEmpty()
+            || BY_TIME.compare(unfilteredEvents.element(), laterEvents.element()) < 0)) {
+      if (seeds.getSeedCount() < FILTER_SEEDS_PER_SEED * FILTER_SEED_COUNT) {
+        laterEvents.add(unfilteredEvents.remove());
+      } else {
+        filterEvents();
+      }
+    }
+    return laterEvents.peek();
   }
 
   private void replayWindow() {
@@ -128,11 +166,11 @@ final class SeedReplay {
     PriorityQueue<WindowEvent> events =
         new PriorityQueue<>(Comparator.comparing(WindowEvent::event, BY_TIME));
     int pointCount = SeedWindow.choosePointCount(seeds);
-    while (window.size() < pointCount && !laterEvents.isEmpty()) {
+    while (window.size() < pointCount && peekEvent() != null) {
       events.add(new WindowEvent(laterEvents.element(), window.size()));
       window.add(laterEvents.remove());
     }
-    double windowEndTime = laterEvents.isEmpty() ? horizon : laterEvents.element().time();
+    double windowEndTime = peekEvent() == null ? horizon : laterEvents.element().time();
     double[] limits = window.stream().mapToDouble(Event::getMaxWeight).toArray();
     SeedWindow points = new SeedWindow(seeds, limits, chunk -> decodeChunk(window, chunk), loop);
     while (!seeds.isFull() && !events.isEmpty()) {
@@ -142,6 +180,7 @@ final class SeedReplay {
       SplittableRandom random = event.random();
       if (random.nextDouble() * event.weight() < weight) {
         points.addSeed(index);
+        acceptedRows.add(event.candidate().row());
         continue;
       }
       double nextTime = event.time() + random.nextExponential() / weight;
@@ -158,13 +197,17 @@ final class SeedReplay {
     }
   }
 
-  private PointRows decodeChunk(List<Event> window, int chunk) {
+  private static List<Event> listChunk(List<Event> events, int chunk) {
     int first = chunk * SeedSearch.CHUNK_SIZE;
+    return events.subList(first, Math.min(events.size(), first + SeedSearch.CHUNK_SIZE));
+  }
+
+  private PointRows decodeChunk(List<Event> events, int chunk) {
+    List<Event> rows = listChunk(events, chunk);
     int dimensionCount = context.dataset.dimensionCount();
-    int rowCount = Math.min(SeedSearch.CHUNK_SIZE, window.size() - first);
-    float[] values = new float[rowCount * dimensionCount];
-    for (int row = 0; row < rowCount; row++) {
-      window.get(first + row).candidate().copyValues(values, row * dimensionCount, dimensionCount);
+    float[] values = new float[rows.size() * dimensionCount];
+    for (int row = 0; row < rows.size(); row++) {
+      rows.get(row).candidate().copyValues(values, row * dimensionCount, dimensionCount);
     }
     return PointRows.of(values, dimensionCount, context.settings.metric(), "the candidates");
   }

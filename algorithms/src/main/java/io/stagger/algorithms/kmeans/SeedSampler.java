@@ -7,7 +7,6 @@ import io.stagger.algorithms.kmeans.search.SeedSearch;
 import io.stagger.api.exact.RowTable;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** One partition's side of the seeding that {@link SeedSelector} describes. */
@@ -35,11 +34,8 @@ final class SeedSampler {
   void mapModel(KMeansModel.Seeding model) {
     sums = new RowTable();
     Centroids seeds = model.centroids();
-    if (seeds.getCount() == 0) {
-      long row = SeedSelector.chooseFirstRow(context) - firstRow;
-      if (row >= 0 && row < points.getRowCount()) {
-        addCandidate((int) row, 1, Double.POSITIVE_INFINITY);
-      }
+    if (!model.isSampling()) {
+      addAcceptedRows(model.progress().decision().acceptedRows());
       return;
     }
     if (seeds.getCount() != seedCount) {
@@ -48,7 +44,9 @@ final class SeedSampler {
       weights = seeds.computeSquaredDistances(points, labels);
       seedCount = seeds.getCount();
     }
-    double inertia = model.inertia() == 0 ? addInertia() : model.inertia();
+    double assumedInertia = addInertia();
+    double inertia = model.getInertia() == 0 ? assumedInertia : model.getInertia();
+    long roundSeed = SeedSelector.computeRoundSeed(context, seedCount);
     double horizon = SeedSelector.computeHorizon(seedCount, inertia, context);
     int[] rows = listCandidateRows(model.progress(), inertia, horizon);
     for (int from = 0; from < rows.length; from += SeedSearch.CHUNK_SIZE) {
@@ -56,9 +54,14 @@ final class SeedSampler {
           Arrays.copyOfRange(rows, from, Math.min(rows.length, from + SeedSearch.CHUNK_SIZE));
       double[] distances = computeDistances(chunk, model.progress().batches());
       for (int index = 0; index < chunk.length; index++) {
-        if (model.progress().rejections().containsKey(firstRow + chunk[index])
-            || !isRejectedUntilHorizon(chunk[index], distances[index], horizon)) {
-          addCandidate(chunk[index], weights[chunk[index]], distances[index]);
+        if (model.progress().decision().rejections().containsKey(firstRow + chunk[index])
+            || !SeedSelector.isRejectedUntilHorizon(
+                SeedSelector.createRandom(roundSeed, firstRow + chunk[index]),
+                weights[chunk[index]],
+                distances[index],
+                horizon)) {
+          addCandidate(
+              firstRow + chunk[index], chunk[index], weights[chunk[index]], distances[index]);
         }
       }
     }
@@ -77,6 +80,7 @@ final class SeedSampler {
       }
     }
     progress
+        .decision()
         .rejections()
         .subMap(firstRow, firstRow + weights.length)
         .forEach((row, rejection) -> {
@@ -85,19 +89,6 @@ final class SeedSampler {
           }
         });
     return rows.build().toArray();
-  }
-
-  /**
-   * Returns whether {@link SeedReplay} would reject the first event of {@code row} at any weight up
-   * to {@code maxWeight}, and its second event would be beyond {@code horizon}.
-   */
-  private boolean isRejectedUntilHorizon(int row, double maxWeight, double horizon) {
-    SplittableRandom random =
-        SeedSelector.createRandom(
-            SeedSelector.computeRoundSeed(context, seedCount), firstRow + row);
-    double time = random.nextExponential() / weights[row];
-    return random.nextDouble() * weights[row] >= maxWeight
-        && time + random.nextExponential() / maxWeight >= horizon;
   }
 
   private double[] computeDistances(int[] rows, List<SeedBatches> batches) {
@@ -126,9 +117,19 @@ final class SeedSampler {
     return SeedSelector.decodeAssumedInertia(key);
   }
 
-  private void addCandidate(int row, double weight, double distance) {
+  /** Any positive weight keeps the row of a zero vector from being omitted. */
+  private void addAcceptedRows(List<Long> acceptedRows) {
+    for (int index = 0; index < acceptedRows.size(); index++) {
+      long row = acceptedRows.get(index) - firstRow;
+      if (row >= 0 && row < points.getRowCount()) {
+        addCandidate(index, (int) row, 1, 1);
+      }
+    }
+  }
+
+  private void addCandidate(long key, int row, double weight, double distance) {
     float[] point = new float[context.dataset.dimensionCount()];
     points.copyStoredRow(row, point, 0);
-    sums.putRow(firstRow + row, SeedCandidate.encodeSums(point, weight, distance));
+    sums.putRow(key, SeedCandidate.encodeSums(point, weight, distance));
   }
 }

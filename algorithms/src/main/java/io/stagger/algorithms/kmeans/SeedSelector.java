@@ -8,8 +8,8 @@ import java.util.SplittableRandom;
  * <p>Give each point a Poisson process whose rate, or <em>weight</em>, is its squared distance to
  * the nearest chosen centroid. The next event of any point is then a k-means++ draw. Weights only
  * fall, so every point that can be drawn before some horizon has an event before it at the weight
- * that it had when the horizon was set. Partitions send just those points. Every worker replays
- * their events in order ({@link SeedReplay}), and accepts each with the ratio of its current to its
+ * that it had when the horizon was set. Partitions send just those points. One worker replays their
+ * events in order ({@link SeedReplay}), and accepts each with the ratio of its current to its
  * assumed weight (thinning). A horizon, of one or more rounds ({@link SeedProgress}), either
  * chooses all remaining centroids or divides the inertia by about {@link #OVERSAMPLING}. Each
  * point's random numbers depend only on the seed and its row index.
@@ -43,6 +43,19 @@ final class SeedSelector {
   static double computeHorizon(int seedCount, double inertia, JobContext context) {
     int remainingCount = context.settings.clusterCount() - seedCount;
     return (OVERSAMPLING * remainingCount + MIN_CANDIDATE_COUNT) / inertia;
+  }
+
+  /**
+   * Returns whether a replay would reject the first event of a row at any weight up to {@code
+   * maxWeight}, and its second event would be beyond {@code horizon}.
+   *
+   * @param random the row's unused result of {@link #createRandom}
+   */
+  static boolean isRejectedUntilHorizon(
+      SplittableRandom random, double weight, double maxWeight, double horizon) {
+    double time = random.nextExponential() / weight;
+    return random.nextDouble() * weight >= maxWeight
+        && time + random.nextExponential() / maxWeight >= horizon;
   }
 
   /** Returns a key below that of the inertia. It falls as {@code estimatedInertia} grows. */

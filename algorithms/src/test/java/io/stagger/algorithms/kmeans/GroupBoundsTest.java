@@ -75,7 +75,8 @@ class GroupBoundsTest {
     int owner = 0;
     PartitionSearch search = workers.get(owner).createSearch();
     if (points[0].length % 2 == 0) {
-      search.cachePanels(KMeansFixture.createCentroids(Arrays.copyOf(model, model.length - 100)));
+      workers.get(owner).samplePoints(model);
+      search.cachePanels();
     }
 
     for (int round = 0; round < roundCount; round++) {
@@ -209,6 +210,12 @@ class GroupBoundsTest {
       if (isPortable) {
         observeModel(0, model);
       }
+    }
+
+    /** Offers enough points for the principal axes. */
+    void samplePoints(float[][] model) {
+      PointRows sample = wrapRows(model);
+      IntStream.range(0, 16).forEach(_ -> context.samplePoints(sample));
     }
 
     PartitionSearch createSearch() {

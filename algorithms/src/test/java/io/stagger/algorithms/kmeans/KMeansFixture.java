@@ -2,6 +2,8 @@ package io.stagger.algorithms.kmeans;
 
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.api.JobParameters;
+import io.stagger.api.exact.PartitionMapper;
+import io.stagger.api.exact.RowTable;
 import io.stagger.api.exact.SequentialRunner;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
@@ -60,6 +62,17 @@ record KMeansFixture(float[][] points) {
   SequentialRunner<?> createRunner(JobParameters parameters, int rowsPerPartition) {
     return new SequentialRunner<>(
         new KMeans().createJob(parameters, getDataset()), splitPoints(rowsPerPartition));
+  }
+
+  /** Runs one round with new mappers, and returns the next model. */
+  KMeansModel runRound(KMeansJob job, KMeansModel model, int rowsPerPartition) {
+    RowTable total = new RowTable();
+    for (PointPartition partition : splitPoints(rowsPerPartition)) {
+      PartitionMapper<KMeansModel> mapper = job.createMapper(partition);
+      mapper.map(model);
+      mapper.combine(total);
+    }
+    return job.reduceGlobal(model, total);
   }
 
   static JobParameters createSeededParameters(int clusterCount, int maxRounds, long seed) {

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
-import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.SequentialRunner;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
@@ -37,7 +36,7 @@ class KMeansTest {
     KMeansFixture fixture = KMeansFixture.generate(PointShape.UNSTRUCTURED, 3000, 8);
     fixture.points()[1234][0] = -3.4e38f;
 
-    assertThat(countSeedingRounds(fixture, 500)).isLessThan(8);
+    assertThat(countSamplingRounds(fixture, 500)).isLessThan(8);
     assertThat(drawSeeds(fixture, 50, 1, 500)).isEqualTo(drawSeeds(fixture, 50, 1, 3000));
   }
 
@@ -150,12 +149,12 @@ class KMeansTest {
   @Test
   void seedingRepeatsItsSamplingRoundOnlyIfPartitionsDiffer() {
     KMeansFixture fixture = KMeansFixture.generate(PointShape.UNSTRUCTURED, 3000, 64);
-    assertThat(countSeedingRounds(fixture, 500)).isEqualTo(2);
+    assertThat(countSamplingRounds(fixture, 500)).isEqualTo(2);
 
     Arrays.stream(fixture.points(), 0, 500).forEach(point -> point[0] += 1.2f);
 
-    assertThat(countSeedingRounds(fixture, 3000)).isEqualTo(2);
-    assertThat(countSeedingRounds(fixture, 500)).isEqualTo(3);
+    assertThat(countSamplingRounds(fixture, 3000)).isEqualTo(2);
+    assertThat(countSamplingRounds(fixture, 500)).isEqualTo(3);
     assertThat(drawSeeds(fixture, 50, 1, 500)).isEqualTo(drawSeeds(fixture, 50, 1, 3000));
   }
 
@@ -183,11 +182,14 @@ class KMeansTest {
     assertThat(Arrays.asList(drawSeeds(fixture, 3, 1, 1000))).contains(fixture.points()[1234]);
   }
 
-  private static int countSeedingRounds(KMeansFixture fixture, int rowsPerPartition) {
-    var runner = fixture.createRunner(createSeededParameters(50, 0, 1), rowsPerPartition);
-    int roundCount = 0;
-    for (; runner.getStatus().phase() == Phase.INITIALIZATION; roundCount++) {
-      runner.runRound();
+  /** Counts the rounds that sample candidates, and the one that fetches the first seed. */
+  private static int countSamplingRounds(KMeansFixture fixture, int rowsPerPartition) {
+    var job =
+        (KMeansJob) new KMeans().createJob(createSeededParameters(50, 0, 1), fixture.getDataset());
+    int roundCount = 1;
+    for (KMeansModel model = job.createInitialModel(); model instanceof KMeansModel.Seeding; ) {
+      roundCount += job.hasSingleShard(model) ? 1 : 0;
+      model = fixture.runRound(job, model, rowsPerPartition);
     }
     return roundCount;
   }

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.algorithms.kmeans.KMeansModel.Lloyd;
 import io.stagger.algorithms.kmeans.KMeansModel.Seeding;
-import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.api.JobParameters;
-import io.stagger.api.exact.PartitionMapper;
-import io.stagger.api.exact.RowTable;
-import io.stagger.api.points.PointPartition;
+import io.stagger.generator.points.PointShape;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,34 +36,34 @@ class SeedIntervalsTest {
       }
     }
     KMeansFixture fixture = new KMeansFixture(points);
-    float[] expected = drawSeeds(fixture, metric, Integer.MAX_VALUE);
+    float[] expected = drawSeeds(fixture, CLUSTER_COUNT, metric, Integer.MAX_VALUE);
     int undividedRoundCount = roundCount;
 
-    assertThat(drawSeeds(fixture, metric, eventsPerInterval)).isEqualTo(expected);
+    assertThat(drawSeeds(fixture, CLUSTER_COUNT, metric, eventsPerInterval)).isEqualTo(expected);
     assertThat(roundCount).isGreaterThan(undividedRoundCount + 1);
   }
 
+  /** Only the undivided replay has enough seeds to filter its events. */
+  @Test
+  void seedsDoNotDependOnTheFilterOfALongReplay() {
+    KMeansFixture fixture =
+        KMeansFixture.generate(PointShape.UNSTRUCTURED, 60_000, DIMENSION_COUNT);
+
+    assertThat(drawSeeds(fixture, 10_000, "euclidean", Integer.MAX_VALUE))
+        .isEqualTo(drawSeeds(fixture, 10_000, "euclidean", 6000));
+  }
+
   /** Each round has new mappers, and a model that has been encoded. */
-  private float[] drawSeeds(KMeansFixture fixture, String metric, int eventsPerInterval) {
-    Map<String, String> values =
-        new HashMap<>(createSeededParameters(CLUSTER_COUNT, 0, 3).values());
+  private float[] drawSeeds(
+      KMeansFixture fixture, int clusterCount, String metric, int eventsPerInterval) {
+    Map<String, String> values = new HashMap<>(createSeededParameters(clusterCount, 0, 3).values());
     values.put("metric", metric);
     var job =
         (KMeansJob)
             new KMeans().createJob(new JobParameters(values, Map.of()), fixture.getDataset());
-    KMeansModel model =
-        new Seeding(
-            new Centroids(new float[0], DIMENSION_COUNT),
-            0,
-            SeedProgress.createFirst(eventsPerInterval, DIMENSION_COUNT));
+    KMeansModel model = job.createSeedingModel(eventsPerInterval);
     for (roundCount = 0; model instanceof Seeding; roundCount++) {
-      RowTable total = new RowTable();
-      for (PointPartition partition : fixture.splitPoints(700)) {
-        PartitionMapper<KMeansModel> mapper = job.createMapper(partition);
-        mapper.map(model);
-        mapper.combine(total);
-      }
-      model = job.decodeModel(job.encodeModel(job.reduceGlobal(model, total)));
+      model = job.decodeModel(job.encodeModel(fixture.runRound(job, model, 700)));
     }
     return ((Lloyd) model).initialCentroids().getValues();
   }

@@ -41,12 +41,21 @@ public interface ShardedRoundJob<M> extends ExactRoundJob<M> {
   }
 
   /**
+   * Returns whether one shard has all keys in the round of {@code model}, and the others none. It
+   * is only called for initialization rounds.
+   */
+  default boolean hasSingleShard(M model) {
+    return false;
+  }
+
+  /**
    * Returns the update of one shard, which names the keys that it concerns.
    *
    * @param total the non-zero rows of some keys, summed over all partitions for {@code model}; may
    *     be empty, and must not be kept or modified
+   * @param loop runs on all compute threads of this worker
    */
-  ByteBuffer reduceShard(M model, RowTable total);
+  ByteBuffer reduceShard(M model, RowTable total, ParallelLoop loop);
 
   /**
    * Returns the model of the next round.
@@ -67,7 +76,8 @@ public interface ShardedRoundJob<M> extends ExactRoundJob<M> {
 
   @Override
   default M reduceGlobal(M model, RowTable total) {
-    ByteBuffer update = reduceShard(model, total).slice().order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer update =
+        reduceShard(model, total, ParallelLoop.SEQUENTIAL).slice().order(ByteOrder.LITTLE_ENDIAN);
     return assembleModel(model, List.of(update), ParallelLoop.SEQUENTIAL);
   }
 

@@ -9,6 +9,7 @@ import io.stagger.worker.exact.proto.RoleHints;
 import io.stagger.worker.exact.reduce.AllReduce;
 import io.stagger.worker.exact.reduce.Fanout;
 import io.stagger.worker.exact.reduce.PartialSums;
+import io.stagger.worker.exact.state.RoundState;
 import io.stagger.worker.exact.state.RowPool;
 import io.stagger.worker.runtime.Checkpointer;
 import io.stagger.worker.runtime.RetainedPart;
@@ -57,6 +58,7 @@ final class BatchPublisher {
   private Queue<SliceBatch> unencodedBatches = new ArrayDeque<>();
 
   private int round;
+  private boolean hasSingleShard;
   private Phase phase = Phase.INITIALIZATION;
 
   /** Changes whenever the batches that are being encoded become obsolete. */
@@ -84,9 +86,10 @@ final class BatchPublisher {
     this.listener = listener;
   }
 
-  void startRound(int round, Phase phase) {
-    this.round = round;
-    this.phase = phase;
+  void startRound(RoundState<?> state) {
+    round = state.round();
+    phase = state.getPhase();
+    hasSingleShard = state.hasSingleShard();
     batchGeneration++;
     blockGeneration++;
     batches = new ArrayList<>();
@@ -110,10 +113,11 @@ final class BatchPublisher {
             && !batch.isStreamed()
             && batches.stream().allMatch(EncodedBatch::isStreamed);
     long startNanos = loop.nanoTime();
+    boolean isSingleShard = hasSingleShard;
     executor.submitTask(
         Priority.URGENT,
         "encode sums",
-        () -> fanout.drainShards(batch.getSums(), parallelLoop, rowPool::releaseRow),
+        () -> fanout.drainShards(batch.getSums(), isSingleShard, parallelLoop, rowPool::releaseRow),
         shards -> {
           if (generation == batchGeneration) {
             onEncoded(batch, shards);
@@ -161,6 +165,7 @@ final class BatchPublisher {
                     .setRoleHints(listener.createRoleHints())
                     .setLastRound(phase == Phase.LAST_ROUND)
                     .setHasCache(batch.hasCache())
+                    .setHasSingleShard(hasSingleShard)
                     .addAllResultBlocks(blocks)
                     .build();
             allReduce.contributeSums(

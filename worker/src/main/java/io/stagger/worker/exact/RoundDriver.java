@@ -383,7 +383,7 @@ final class RoundDriver<M>
     hasReportedLoad = false;
     router.startRound(next.roleHints());
     allReduce.startRound(next);
-    publisher.startRound(next.round(), next.getPhase());
+    publisher.startRound(next);
     scheduler.startRound(next);
     preparer.startRound();
     workload.startRound();

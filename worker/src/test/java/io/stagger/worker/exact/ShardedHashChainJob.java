@@ -29,7 +29,10 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
   /** The calls of {@link PartitionMapper#clearCombinedSums}. */
   int clearCount;
 
-  /** The most rows that one call of {@link #reduceShard} has had. */
+  /** The row counts of the shards of the one round that has a single shard. */
+  final Set<Integer> singleShardRowCounts = new HashSet<>();
+
+  /** The most rows that one call of {@link #reduceShard} has had in another round. */
   int maxShardRowCount;
 
   /** The length of a row that each map adds under a key of its own. The model ignores it. */
@@ -62,6 +65,11 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
   }
 
   @Override
+  public boolean hasSingleShard(Model model) {
+    return model.round() == 1;
+  }
+
+  @Override
   public Model createInitialModel() {
     return job.createInitialModel();
   }
@@ -78,9 +86,13 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
 
   /** The update has the hash of {@code model}, so that one of another round is noticed. */
   @Override
-  public ByteBuffer reduceShard(Model model, RowTable total) {
+  public ByteBuffer reduceShard(Model model, RowTable total, ParallelLoop loop) {
     long[] keys = LongStream.of(total.listKeys()).filter(key -> key < FIRST_PADDING_KEY).toArray();
-    maxShardRowCount = Math.max(maxShardRowCount, keys.length);
+    if (hasSingleShard(model)) {
+      singleShardRowCounts.add(keys.length);
+    } else {
+      maxShardRowCount = Math.max(maxShardRowCount, keys.length);
+    }
     ByteBuffer rows = RowCodec.encodeRows(total, keys);
     return ByteBuffer.allocate(updatePaddingBytes + Long.BYTES + rows.remaining())
         .order(ByteOrder.LITTLE_ENDIAN)

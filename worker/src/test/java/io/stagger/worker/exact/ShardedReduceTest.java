@@ -35,6 +35,7 @@ class ShardedReduceTest {
     scenario.finishAndVerify();
 
     assertThat(job.maxShardRowCount).isBetween(1, 7);
+    assertThat(job.singleShardRowCounts).hasSize(2).contains(0);
     assertThat(job.clearCount).isZero();
   }
 

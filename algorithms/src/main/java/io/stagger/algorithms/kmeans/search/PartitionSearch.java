@@ -131,9 +131,9 @@ public final class PartitionSearch {
     return (double) pass.scoreCount / order.length / centroids.getCount();
   }
 
-  /** Encodes the panels before the first search, if {@code sample} can stand for its centroids. */
-  public void cachePanels(Centroids sample) {
-    if (labels.length == 0 || cachedPanels.get() != null || !context.chooseEncoding(sample, rows)) {
+  /** Encodes the panels before the first search, if the context has sampled enough points. */
+  public void cachePanels() {
+    if (labels.length == 0 || cachedPanels.get() != null || !context.chooseEncoding(rows)) {
       return;
     }
     boolean encodesRemainders = canEncodeRemainders();

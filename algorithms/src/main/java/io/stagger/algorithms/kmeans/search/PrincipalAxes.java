@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** Approximates the leading principal axes of a sample of centroids, by subspace iteration. */
 final class PrincipalAxes {
-  private static final int MAX_SAMPLE_SIZE = 16_384;
+  static final int MAX_SAMPLE_SIZE = 16_384;
   private static final int SAMPLES_PER_PRODUCT = 512;
   private static final int ITERATION_COUNT = 8;
 

@@ -8,10 +8,14 @@ import io.stagger.algorithms.kmeans.kernel.GroupScreen;
 import io.stagger.algorithms.kmeans.kernel.Multiplier;
 import io.stagger.algorithms.kmeans.kernel.PanelEncoder;
 import io.stagger.algorithms.kmeans.kernel.Projection;
+import java.nio.FloatBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class SearchContext {
   /** The recovery of a slice maps the previous model, between maps of the current one. */
   public static final int MAX_INDEX_COUNT = 2;
+
+  /** Neighboring rows are often related. */
+  private static final int ROWS_PER_SAMPLED_POINT = 16;
 
   private static final int ORIGIN_GROUP_COUNT = 15;
   private static final int ORIGIN_GROUP_SIZE = 16;
@@ -39,7 +46,8 @@ public final class SearchContext {
   /** Chosen once, for {@link #fastestMultiplier}. */
   private @Nullable Projection projection;
 
-  private boolean isProjectionChosen;
+  private volatile boolean isProjectionChosen;
+  private final Queue<float[]> sampledPoints = new LinkedBlockingQueue<>();
 
   /** The most recently used first. */
   private final Deque<CentroidIndex> indexes = new ArrayDeque<>();
@@ -96,17 +104,39 @@ public final class SearchContext {
     return index;
   }
 
+  /** Offers some of {@code rows} for the principal axes, until those are chosen. */
+  public void samplePoints(PointRows rows) {
+    for (int row = 0; row < rows.getRowCount() && needsPoints(); row += ROWS_PER_SAMPLED_POINT) {
+      float[] point = new float[origin.length];
+      rows.copyRow(row, point, 0);
+      sampledPoints.add(point);
+    }
+  }
+
   /**
-   * Chooses the origin and the projection before the first index, from a {@code sample} of the
-   * centroids. Returns false, and chooses nothing, if the sample is too small for principal axes.
+   * Chooses the origin and the projection before the first index. Returns false, and chooses
+   * nothing, if too few points are sampled for principal axes.
    */
-  synchronized boolean chooseEncoding(Centroids sample, PointRows rows) {
-    if (new SearchShape(sample.getCount(), origin.length).getPrefixLength() == 0) {
+  synchronized boolean chooseEncoding(PointRows rows) {
+    if (isProjectionChosen) {
+      return true;
+    }
+    List<float[]> points = List.copyOf(sampledPoints);
+    if (new SearchShape(points.size(), origin.length).getPrefixLength() == 0) {
       return false;
     }
+    FloatBuffer values = FloatBuffer.allocate(points.size() * origin.length);
+    points.forEach(values::put);
     chooseOrigin(rows);
-    chooseProjection(sample);
+    chooseProjection(new Centroids(values.array(), origin.length));
     return true;
+  }
+
+  /** Never samples more points than there are centroids, for which the memory estimate has room. */
+  private boolean needsPoints() {
+    return !isProjectionChosen
+        && shape.getPrefixLength() > 0
+        && sampledPoints.size() < Math.min(PrincipalAxes.MAX_SAMPLE_SIZE, shape.centroidCount());
   }
 
   /** Requires an earlier call of {@link #acquireIndex} or {@link #chooseEncoding}. */
@@ -147,6 +177,7 @@ public final class SearchContext {
               .orElse(null);
     }
     isProjectionChosen = true;
+    sampledPoints.clear();
   }
 
   /** Takes the median of several sample means, which a few outliers cannot move. */

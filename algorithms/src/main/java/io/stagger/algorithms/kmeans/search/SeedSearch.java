@@ -78,22 +78,24 @@ public final class SeedSearch {
   }
 
   /**
-   * Lowers each of {@code limits} to the squared distance of that point to the encoded seeds.
+   * Lowers each of {@code limits} to the squared distance of that point to the first seeds.
    *
    * @param points at most {@link #CHUNK_SIZE}
+   * @param maxSeedCount a multiple of the batch size. Seeds that are not encoded do not count.
    */
-  public void lowerDistances(PointRows points, double[] limits) {
+  public void lowerDistances(PointRows points, double[] limits, int maxSeedCount) {
+    int endSeed = Math.min(encodedCount, maxSeedCount);
     SeedDistance distance = new SeedDistance(context.estimator, seeds);
     float[] scaled = new float[limits.length];
     for (int row = 0; row < limits.length; row++) {
       scaled[row] = distance.scaleLimit(limits[row]);
     }
     SearchScratch scratch = context.acquireScratch(points);
-    searchBatches(points, encodePanels(points, scratch), scaled, scratch.screen());
+    searchBatches(points, encodePanels(points, scratch), scaled, endSeed, scratch.screen());
     context.releaseScratch(scratch);
     for (int row = 0; row < limits.length; row++) {
       points.copyRow(row, distance.point, 0);
-      limits[row] = Math.min(limits[row], distance.unscaleDistance(scaled[row], encodedCount));
+      limits[row] = Math.min(limits[row], distance.unscaleDistance(scaled[row], endSeed));
     }
   }
 
@@ -137,14 +139,18 @@ public final class SeedSearch {
     return panels;
   }
 
-  /** Lowers the scaled {@code distances} of {@code points} to those to the encoded seeds. */
-  void searchBatches(PointRows points, Panel[] panels, float[] distances, GroupScreen screen) {
-    if (encodedCount == 0) {
+  /**
+   * Lowers the scaled {@code distances} of {@code points} to those to the seeds before {@code
+   * endSeed}.
+   */
+  void searchBatches(
+      PointRows points, Panel[] panels, float[] distances, int endSeed, GroupScreen screen) {
+    if (endSeed == 0) {
       return;
     }
     screen.loadGroup(panels, context.fastestMultiplier);
     screen.limitThresholds(encoding, distances);
-    screen.screenRange(encoding, 0, encodedCount);
+    screen.screenRange(encoding, 0, endSeed);
     SeedDistance distance = new SeedDistance(context.estimator, seeds);
     for (int panel = 0; panel < panels.length; panel++) {
       ScoreBatch batch = screen.getBatch(panel);
@@ -154,7 +160,7 @@ public final class SeedSearch {
         int count = batch.listCandidates(row % WIDTH, candidates);
         if (count > 0) {
           points.copyRow(row, distance.point, 0);
-          distances[row] = distance.lowerDistance(distances[row], candidates, count, encodedCount);
+          distances[row] = distance.lowerDistance(distances[row], candidates, count, endSeed);
         }
       }
     }

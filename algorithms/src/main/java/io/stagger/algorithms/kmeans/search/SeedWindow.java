@@ -31,6 +31,8 @@ public final class SeedWindow {
   private final SeedDistance distance;
   private final int dimensionCount;
 
+  private final int tailStart;
+
   /** The seeds after the last full batch, which are the first rows. The points follow. */
   private final int tailCount;
 
@@ -55,7 +57,7 @@ public final class SeedWindow {
     this.search = search;
     distance = new SeedDistance(search.context.estimator, search.seeds);
     dimensionCount = search.seeds.getDimensionCount();
-    int tailStart = search.encodeBatches(loop);
+    tailStart = search.encodeBatches(loop);
     tailCount = search.getSeedCount() - tailStart;
     int rowCount = tailCount + limits.length;
     values =
@@ -118,7 +120,7 @@ public final class SeedWindow {
     SearchScratch scratch = search.context.acquireScratch(points);
     GroupScreen screen = scratch.screen();
     Panel[] panels = search.encodePanels(points, scratch);
-    search.searchBatches(points, panels, limits, screen);
+    search.searchBatches(points, panels, limits, tailStart, screen);
     System.arraycopy(limits, 0, distances, firstPoint, limits.length);
     screen.loadGroup(panels, search.context.fastestMultiplier);
     screen.screenWithinLimits(encoding, limits);

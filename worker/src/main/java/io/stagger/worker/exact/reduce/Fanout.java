@@ -32,10 +32,12 @@ public record Fanout(int firstRole, int shardCount, int keyDivisor, IntList cand
    * Encodes each shard of {@code sums}, and passes its rows to {@code onZeroRow}, on any thread.
    */
   public List<ByteBuffer> drainShards(
-      RowTable sums, ParallelLoop loop, Consumer<long[]> onZeroRow) {
+      RowTable sums, boolean hasSingleShard, ParallelLoop loop, Consumer<long[]> onZeroRow) {
     List<LongArrayList> shardKeys = Stream.generate(LongArrayList::new).limit(shardCount).toList();
     for (long key : sums.listKeys()) {
-      shardKeys.get(Math.floorMod(Math.floorDiv(key, keyDivisor), shardCount)).add(key);
+      shardKeys
+          .get(hasSingleShard ? 0 : Math.floorMod(Math.floorDiv(key, keyDivisor), shardCount))
+          .add(key);
     }
     List<long[]> keys = shardKeys.stream().map(LongArrayList::toLongArray).toList();
     int taskCount =

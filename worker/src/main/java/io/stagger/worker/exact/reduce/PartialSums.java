@@ -95,6 +95,6 @@ public record PartialSums(
         isBackup,
         isStreamed,
         annotations,
-        fanout.drainShards(sum, ParallelLoop.SEQUENTIAL, _ -> {}));
+        fanout.drainShards(sum, annotations.getHasSingleShard(), ParallelLoop.SEQUENTIAL, _ -> {}));
   }
 }

@@ -4,6 +4,7 @@ import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.RowTable;
 import io.stagger.worker.exact.state.RoundState;
 import io.stagger.worker.exact.state.RowCodec;
+import io.stagger.worker.exact.state.ThreadedLoop;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.TaskExecutor.Priority;
 import java.nio.ByteBuffer;
@@ -26,12 +27,14 @@ final class ShardOwner<M> {
 
   private final TaskExecutor executor;
   private final TotalStore totals;
+  private final ThreadedLoop loop;
   private final List<Request> waitingRequests = new ArrayList<>();
   private RoundState<M> state;
 
   ShardOwner(TaskExecutor executor, TotalStore totals, RoundState<M> firstState) {
     this.executor = executor;
     this.totals = totals;
+    loop = new ThreadedLoop(executor.getThreadCount());
     state = firstState;
   }
 
@@ -94,7 +97,7 @@ final class ShardOwner<M> {
     // Whether a row of zeros is present would otherwise depend on failovers and restarts.
     total.removeZeroRows();
     return new Outcome(
-        roundState.job().reduceShard(roundState.model(), total),
+        roundState.job().reduceShard(roundState.model(), total, loop),
         roundState.getPhase() == Phase.ITERATION
             ? RowCodec.encodeRows(total, total.listKeys())
             : null);

@@ -48,6 +48,10 @@ public record RoundState<M>(
     return new RoundState<>(job, round, model, null, roleHints, true);
   }
 
+  public boolean hasSingleShard() {
+    return getPhase() == Phase.INITIALIZATION && job.hasSingleShard(model);
+  }
+
   public boolean isAbsolute() {
     return previousModel == null;
   }

@@ -59,7 +59,7 @@ public record WholeModelJob<M>(ExactRoundJob<M> job) implements ShardedRoundJob<
   }
 
   @Override
-  public ByteBuffer reduceShard(M model, RowTable total) {
+  public ByteBuffer reduceShard(M model, RowTable total, ParallelLoop loop) {
     return RowCodec.encodeRows(total, total.listKeys());
   }
 
