@@ -219,7 +219,7 @@ final class EagerTasks {
 
   /** A busy worker reduces the statuses in its dense tasks, and an idle one here. */
   boolean startReduction() {
-    if (isReducing || !board.hasUnreducedStatus() || board.findGlobalTotals() == null) {
+    if (isReducing || !board.hasUnreducedStatus()) {
       return false;
     }
     isReducing = true;

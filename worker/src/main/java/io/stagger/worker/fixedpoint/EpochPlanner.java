@@ -38,6 +38,16 @@ final class EpochPlanner {
     this.exchange = exchange;
   }
 
+  /**
+   * Returns whether the tasks of {@code epoch} start before its counted exchange has ended. A linear
+   * job can add a late contribution like any change, and statuses bring the aggregates.
+   */
+  static boolean startsTasksEarly(Epoch epoch, UnitJob job) {
+    return epoch.getContent() == Epoch.Content.INITIAL
+        && epoch.getSchedule() == Epoch.Schedule.EAGER
+        && job.getMode() == ExchangeMode.CHANGES;
+  }
+
   /** Returns the progress at the start of the current epoch, or after its certificate. */
   Progress getProgress() {
     return progress;

@@ -16,6 +16,7 @@ import io.stagger.worker.fixedpoint.unit.Section;
 import io.stagger.worker.fixedpoint.unit.SourceIndex;
 import io.stagger.worker.fixedpoint.unit.Unit;
 import io.stagger.worker.fixedpoint.unit.UnitJob;
+import io.stagger.worker.fixedpoint.unit.UnitTotals;
 import io.stagger.worker.runtime.PartitionLoader;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.StageBlocks;
@@ -35,6 +36,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a unit that this worker owns to the point at which it can publish: it opens the block,
@@ -297,21 +299,26 @@ final class UnitLoader {
   }
 
   private void openUnit(HeldUnit unit, HeldUnit.Inputs inputs) {
-    record Opened(Unit unit, BlockContent content) {}
+    record Opened(Unit unit, BlockContent content, @Nullable UnitTotals totals) {}
+    boolean needsTotals = EpochPlanner.startsTasksEarly(links.getEpoch(), job);
     unit.inputs = null;
     submitTask(
         unit,
         "open",
         () -> {
           BlockContent content = inputs.edges();
-          return new Opened(
+          Unit opened =
               content.decodeVerified(
-                  block -> job.openUnit(unit.index, block, inputs.vertexValues())),
-              content);
+                  block -> job.openUnit(unit.index, block, inputs.vertexValues()));
+          return new Opened(opened, content, needsTotals ? opened.computeTotals() : null);
         },
         (opened, nanos) -> {
           unit.unit = opened.unit();
           unit.content = opened.content();
+          if (unit.isOwned() && unit.totals == null && opened.totals() != null) {
+            unit.totals = opened.totals();
+            board.putOwnedUnit(unit.advanceStatus());
+          }
           meter.recordTask(SpeedMeter.OPEN_CLASS, opened.unit().getDenseWork(), nanos);
           board.markChanged();
         });

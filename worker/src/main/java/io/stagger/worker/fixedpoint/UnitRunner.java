@@ -51,6 +51,9 @@ final class UnitRunner {
       Backups.@Nullable Content backup,
       StatusBoard.@Nullable Reduction reduction) {}
 
+  /** A task with the contributions of a smaller share of the units would be wasted. */
+  private static final double MIN_EARLY_COVERAGE = 0.75;
+
   private final Grid grid;
   private final UnitJob job;
   private final EventLoop loop;
@@ -138,6 +141,7 @@ final class UnitRunner {
   /** Makes the transitions that need no task, and sends what is complete. */
   void advanceUnits() {
     Epoch epoch = links.getEpoch();
+    boolean startsEarly = EpochPlanner.startsTasksEarly(epoch, job);
     for (HeldUnit unit : table.listUnits()) {
       if (epoch.getContent() == Epoch.Content.CHANGES
           && unit.isAvailable(HeldUnit.Phase.UNPUBLISHED)) {
@@ -147,7 +151,8 @@ final class UnitRunner {
         }
         recordPublication(unit, unit.totals, null);
       }
-      if (epoch.getContent() != Epoch.Content.TOTALS && hasAllInputs(unit)) {
+      if (epoch.getContent() != Epoch.Content.TOTALS
+          && (hasAllInputs(unit) || (startsEarly && hasNewEarlyInputs(unit)))) {
         inboxes.takeCounted(unit.index).parcels().forEach(inboxes.getInbox(unit.index)::addChange);
         unit.phase = HeldUnit.Phase.READY;
       }
@@ -161,6 +166,15 @@ final class UnitRunner {
     return publishedTotals != null
         && unit.isAvailable(HeldUnit.Phase.PUBLISHED)
         && inboxes.getInbox(unit.index).getCoveredCount() >= grid.getUnitCount();
+  }
+
+  private boolean hasNewEarlyInputs(HeldUnit unit) {
+    int coveredCount = inboxes.getInbox(unit.index).getCoveredCount();
+    return unit.isOwned() && unit.phase == HeldUnit.Phase.READY
+        ? coveredCount > 0
+        : coveredCount >= MIN_EARLY_COVERAGE * grid.getUnitCount()
+            && unit.isAvailable(HeldUnit.Phase.PUBLISHED)
+            && board.findGlobalTotals() != null;
   }
 
   private void sendReportIfComplete(Report.Kind kind, HeldUnit.Phase phase) {

@@ -176,6 +176,11 @@ public final class Unit {
     return job.allowsCompactValues() && !isFrozen ? FloatFormat.COMPACT : FloatFormat.EXACT;
   }
 
+  /** Returns the aggregates of the present values. */
+  public UnitTotals computeTotals() {
+    return createTotals(0);
+  }
+
   private UnitTotals createTotals(double residual) {
     lastAggregates = program.aggregate(getValues());
     return new UnitTotals(residual, lastAggregates, 0);
