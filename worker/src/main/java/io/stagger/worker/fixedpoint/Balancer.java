@@ -206,7 +206,8 @@ final class Balancer {
           && !askedPeers.contains(unit.otherHolder)
           && !refusedUnits.contains(unit)
           && !board.isAbsent(unit.otherHolder)
-          && canAccept(unit, RECALL_MARGIN * board.getWorkerStatus(unit.otherHolder).getCycle())) {
+          && canAccept(unit, RECALL_MARGIN * board.getWorkerStatus(unit.otherHolder).getCycle())
+          && loader.prepareRecall(unit)) {
         askedPeers.add(unit.otherHolder);
         requestUnit(unit);
       }

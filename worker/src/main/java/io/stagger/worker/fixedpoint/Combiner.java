@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * relay from the lists that had arrived, and sections of other sources pass through. Thread-safe.
  */
 final class Combiner {
+  /** Each pass sends about seven more bits of each change. */
+  private static final int REMAINDER_PASS_COUNT = 4;
+
   private final Supplier<Relay> factory;
   private @Nullable Relay relay;
   private @Nullable TargetList list;
@@ -26,6 +29,14 @@ final class Combiner {
   /** Returns the change that the last task has left behind. */
   double getPendingChange() {
     return pendingChange;
+  }
+
+  private static List<Section> drainRemainders(Relay relay) {
+    List<Section> sections = new ArrayList<>();
+    for (int pass = 0; pass < REMAINDER_PASS_COUNT; pass++) {
+      sections.addAll(relay.drainSections(0));
+    }
+    return sections;
   }
 
   /** Runs in a task. Changes of earlier generations are dropped. */
@@ -59,6 +70,7 @@ final class Combiner {
           case TOTALS -> relay.combineTotals(totals);
           case URGENT_CHANGES -> relay.drainUrgentSections();
           case ALL_CHANGES -> relay.drainSections(residual);
+          case LAST_CHANGES -> drainRemainders(relay);
         };
     for (Section section : sections) {
       results.add(new Parcel(section, section.getSource() < 0 ? null : list));

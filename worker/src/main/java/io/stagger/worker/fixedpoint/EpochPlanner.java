@@ -39,8 +39,8 @@ final class EpochPlanner {
   }
 
   /**
-   * Returns whether the tasks of {@code epoch} start before its counted exchange has ended. A linear
-   * job can add a late contribution like any change, and statuses bring the aggregates.
+   * Returns whether the tasks of {@code epoch} start before its counted exchange has ended. A
+   * linear job can add a late contribution like any change, and statuses bring the aggregates.
    */
   static boolean startsTasksEarly(Epoch epoch, UnitJob job) {
     return epoch.getContent() == Epoch.Content.INITIAL

@@ -255,7 +255,7 @@ final class Exchange {
     for (int unit : forwardedUnits) {
       Inbox inbox = inboxes.getInbox(unit);
       if (!grid.isHeld(unit)) {
-        inbox.createCombiner(job, 2 * grid.getBindingNumber() + 1, unit);
+        inbox.createCombiner(job, grid.getSourceId(Grid.Source.RELAY), unit);
       }
       Inbox.Counted counted = inboxes.takeCounted(unit);
       forwards.add(new Flush.Forward(counted.parcels(), inbox.findCombiner()));
@@ -466,6 +466,7 @@ final class Exchange {
   }
 
   private Plan planChangeFlush(Lane lane) {
+    boolean isBypassed = board.getRoutes().getRelay(lane.peer) != grid.getLocalSlot();
     List<Flush.Forward> forwards = new ArrayList<>();
     for (int unit : lane.forwardedUnits) {
       Inbox inbox = inboxes.getInbox(unit);
@@ -483,7 +484,7 @@ final class Exchange {
             forwards,
             links.getEpoch().getGeneration(),
             board.getResidual(),
-            Flush.Kind.ALL_CHANGES);
+            isBypassed ? Flush.Kind.LAST_CHANGES : Flush.Kind.ALL_CHANGES);
     lane.flushNanos = loop.nanoTime();
     lane.flushResidual = board.getResidual();
     return new Plan(
@@ -539,7 +540,7 @@ final class Exchange {
       senders.add(() -> links.send(lane.peer, Message.newBuilder().setHasLists(true), lists, null));
     }
     boolean isCounted = plan.frame().getCoveragesCount() > 0;
-    boolean hasAllChanges = !isCounted && plan.flush().kind() == Flush.Kind.ALL_CHANGES;
+    boolean hasAllChanges = !isCounted && plan.flush().kind() != Flush.Kind.URGENT_CHANGES;
     if (hasAllChanges && job.getMode() == ExchangeMode.CHANGES) {
       lane.withheldChange = sumPendingChanges(table.listOutboxes(), plan.flush().units());
       for (Flush.Forward forward : plan.flush().forwards()) {

@@ -30,7 +30,9 @@ record Flush(
     /** Nothing: the frame has only totals, which are combined without state. */
     TOTALS,
     URGENT_CHANGES,
-    ALL_CHANGES
+    ALL_CHANGES,
+    /** Also their rounding remainders, which a bypassed relay would send in many more frames. */
+    LAST_CHANGES
   }
 
   /** Parcels of other workers for one unit. */

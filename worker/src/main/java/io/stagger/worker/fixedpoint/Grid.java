@@ -9,6 +9,20 @@ import java.util.stream.IntStream;
 
 /** The slots of an attempt and the two holders of each unit, which are in one group. */
 final class Grid {
+  /** The target lists that a worker can create. */
+  enum Source {
+    HOME_UNITS(0),
+    RELAY(1),
+    /** The home units that had moved away when the others were indexed. */
+    LATE_HOME_UNITS(2);
+
+    private final int offset;
+
+    Source(int offset) {
+      this.offset = offset;
+    }
+  }
+
   private final Topology topology;
   private final int localSlot;
   private final int[] groupsBySlot;
@@ -68,6 +82,11 @@ final class Grid {
   /** Returns a number that no other worker of the attempt has, not even one of the same slot. */
   int getBindingNumber() {
     return getPlacement().getBindingEpoch(localSlot) * getSlotCount() + localSlot;
+  }
+
+  /** Returns the id of this worker's target lists of {@code source}, unique in the attempt. */
+  int getSourceId(Source source) {
+    return Source.values().length * getBindingNumber() + source.offset;
   }
 
   int getSlotCount() {

@@ -65,6 +65,11 @@ final class UnitLoader {
   private boolean hasHomeIndex;
   private List<HeldUnit> indexedHomeUnits = List.of();
 
+  /** The other home units share a second index, since each outbox sends sections to all units. */
+  private boolean needsLateIndex;
+
+  private boolean hasStartedLateIndex;
+
   UnitLoader(
       StageContext context,
       Grid grid,
@@ -163,8 +168,36 @@ final class UnitLoader {
     return hasHomeIndex;
   }
 
+  /** Returns whether the home unit {@code unit} has its index, and requests that if it has not. */
+  boolean prepareRecall(HeldUnit unit) {
+    needsLateIndex |= unit.sourceIndex == null;
+    return unit.sourceIndex != null;
+  }
+
   /** Starts one task, and returns whether there was one. */
   boolean startTask() {
+    return startOwnedUnitTask() || (needsLateIndex && !hasStartedLateIndex && startLateIndexTask());
+  }
+
+  private boolean startLateIndexTask() {
+    List<HeldUnit> units =
+        table.listUnits().stream()
+            .filter(unit -> table.isHome(unit) && unit.sourceIndex == null)
+            .toList();
+    for (HeldUnit unit : units) {
+      if (unit.unit == null && !unit.isBusy && startUnitTask(unit)) {
+        return true;
+      }
+    }
+    if (units.isEmpty() || units.stream().anyMatch(unit -> unit.unit == null)) {
+      return false;
+    }
+    hasStartedLateIndex = true;
+    deriveIndex(Grid.Source.LATE_HOME_UNITS, units);
+    return true;
+  }
+
+  private boolean startOwnedUnitTask() {
     // A worker that has joined prepares its home units while their standbys run them.
     boolean preparesHome = !hasStartedHomeIndex && table.countOwnedUnits() == 0 && hasJoined();
     List<HeldUnit> homeUnits = new ArrayList<>();
@@ -370,9 +403,13 @@ final class UnitLoader {
       hasHomeIndex = true;
       return;
     }
+    deriveIndex(Grid.Source.HOME_UNITS, units);
+  }
+
+  private void deriveIndex(Grid.Source source, List<HeldUnit> units) {
     SourceIndex.Builder builder =
         SourceIndex.builder(
-            job, 2 * grid.getBindingNumber(), units.stream().map(HeldUnit::getUnit).toList());
+            job, grid.getSourceId(source), units.stream().map(HeldUnit::getUnit).toList());
     runInParallel(
         builder.listReadTasks(),
         () ->

@@ -170,7 +170,7 @@ final class UnitRunner {
 
   private boolean hasNewEarlyInputs(HeldUnit unit) {
     int coveredCount = inboxes.getInbox(unit.index).getCoveredCount();
-    return unit.isOwned() && unit.phase == HeldUnit.Phase.READY
+    return (unit.isOwned() && unit.phase == HeldUnit.Phase.READY)
         ? coveredCount > 0
         : coveredCount >= MIN_EARLY_COVERAGE * grid.getUnitCount()
             && unit.isAvailable(HeldUnit.Phase.PUBLISHED)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stagger.simulation.SimulatedProcess;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.worker.fixedpoint.proto.Coverage;
+import io.stagger.worker.fixedpoint.proto.Epoch;
 import io.stagger.worker.fixedpoint.proto.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,8 +104,48 @@ class GridExchangeTest {
         };
     fixture.startAttempt();
 
-    assertThat(fixture.awaitCertifiedRanks().getSummary().getGlobalRounds()).isOne();
+    fixture.awaitCertifiedRanks();
+    // A checkpoint would also end a stall.
+    assertThat(fixture.epochs.values())
+        .noneMatch(epoch -> epoch.getSnapshot() == Epoch.Snapshot.CHECKPOINT);
     assertThat(resumedLinks).isNotEmpty().isSubsetOf(blockedLinks);
+  }
+
+  @Test
+  void tasksStartWithoutTheFirstFramesOfOneWorker() {
+    FixedPointFixture fixture = new FixedPointFixture(1, 9);
+    fixture.harness.useGrid(9);
+    fixture.filter = (sender, _, message) -> sender != 4 || !message.hasFrame();
+    fixture.startAttempt();
+
+    fixture.harness.runUntil(() -> fixture.countRounds() >= 3);
+
+    assertThat(fixture.epochs).hasSize(1);
+  }
+
+  /** An index for each unit would multiply the worker's sections by the count of those units. */
+  @Test
+  void unitsThatLeftBeforeTheirFirstTaskReturnWithOneIndex() {
+    FixedPointFixture fixture = new FixedPointFixture(1, 4, 1, TestGraph.generateWeb(1, 2000), 400);
+    fixture.harness.useGrid(4);
+    fixture.spec.putParameters("tolerance", "1e-10");
+    int[] indexTaskCount = {0};
+    fixture.harness.setTaskDuration(name -> {
+      indexTaskCount[0] += name.equals("index") ? 1 : 0;
+      return Duration.ofMillis(2);
+    });
+    fixture.setSlowdown(0, 4);
+    fixture.startAttempt();
+    fixture.harness.runUntil(() -> fixture.countRounds() >= 1);
+    long movedCount = 100 - fixture.countUnits(0);
+    assertThat(movedCount).isGreaterThan(30);
+    indexTaskCount[0] = 0;
+    fixture.setSlowdown(0, 1);
+
+    fixture.awaitCertifiedRanks();
+
+    assertThat(fixture.countUnits(0)).isGreaterThan(90);
+    assertThat(indexTaskCount[0]).isBetween(1, 10);
   }
 
   @Test
