@@ -30,8 +30,8 @@ class ResidentMemoryTest {
 
   @Test
   void graphJobAndThenNativePointsStayWithinWorkerMemory() throws Exception {
-    runCommand("generate graph --edges 20m --output @edges");
-    runCommand("generate points --points 400k --dimensions 256 --output @points");
+    runCommand("generate graph --edges 10m --output @edges");
+    runCommand("generate points --points 520k --dimensions 256 --output @points");
     runCommand(
         "cluster start --cluster @cluster --workers %d --coordinators 1 --worker-threads 2 --worker-memory %dm"
             .formatted(WORKER_COUNT, WORKER_MIB));
@@ -39,7 +39,7 @@ class ResidentMemoryTest {
         new FutureTask<>(() -> {
           runCommand("pagerank --cluster @cluster --input @edges --output @ranks");
           runCommand(
-              "kmeans --cluster @cluster --input @points --output @labels --max-rounds 3 --k 2000");
+              "kmeans --cluster @cluster --input @points --output @labels --max-rounds 5 --k 6000");
           return true;
         });
     Thread.ofPlatform().start(jobs);

@@ -121,7 +121,7 @@ final class NodeCommandLine {
     } else {
       // The first access to a page costs more than the collections that a larger young generation
       // saves.
-      long youngMib = Math.min(dataBytes / 8 / MIB, 128L * threadCount);
+      long youngMib = Math.min(dataBytes / (threadCount == 1 ? 8 : 16) / MIB, 128L * threadCount);
       long initialMib = Math.min(dataBytes / 3 / MIB, 768L * threadCount);
       command.addAll(List.of("-Xms" + initialMib + "m", "-Xmn" + youngMib + "m"));
 

@@ -22,6 +22,9 @@ public final class CacheBudget {
           .findAny()
           .orElseThrow();
 
+  /** The young generation and the JVM's own memory take more than a fifth of a small worker. */
+  private static final long MIN_RESERVED_BYTES = 320 << 20;
+
   /** The caches of all jobs of this process, until they are collected. */
   private static final AtomicLong PROCESS_BYTES = new AtomicLong();
 
@@ -52,7 +55,10 @@ public final class CacheBudget {
    * room for garbage.
    */
   public static CacheBudget createForJob(long modelBytes) {
-    long maxBytes = Runtime.getRuntime().maxMemory() / 5 * 4 - modelBytes;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long maxBytes =
+        Math.clamp(heapBytes - MIN_RESERVED_BYTES, heapBytes / 5 * 3, heapBytes / 5 * 4)
+            - modelBytes;
     return new CacheBudget(PROCESS_BYTES, maxBytes, NATIVE_MEMORY::getMemoryUsed, true);
   }
 
