@@ -50,3 +50,8 @@ Mean core-seconds of a machine in the first night:
 ## Congestion control
 
 The machines default to BBR, whose pacing may slow the engine's bursts. Loopback cannot show that. Do CUBIC or Reno deliver a burst sooner, with and without CPU load? Four machines suffice.
+
+## Second rehearsal
+
+The first run at full size led to changes in the import's scheduling, the exchange of totals, seeding and the sockets, most of them tested only in the simulator.
+Do they verify and gain on real machines, before 250 are spent on them?
