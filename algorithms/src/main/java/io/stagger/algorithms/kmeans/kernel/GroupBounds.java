@@ -34,6 +34,9 @@ public final class GroupBounds {
   /** The lowest level is this many powers of two below a typical score. */
   private static final int LOWER_EXPONENT_COUNT = 24;
 
+  private static final int LEVELS_PER_DOUBLING = 1 << (Float.PRECISION - 1 - DROPPED_BIT_COUNT);
+  private static final int LEVEL_SAMPLE_SIZE = 31;
+
   private static final int CACHE_LINE_BYTES = 64;
 
   /** The level, then the slot. Padded to whole vectors of any CPU. */
@@ -65,6 +68,12 @@ public final class GroupBounds {
   }
 
   public static int computeEncodedBytes(int centroidCount, int rowCount) {
+    return computeMemoryBytes(centroidCount, rowCount)
+        - getPaddedCount(centroidCount)
+        + Integer.BYTES;
+  }
+
+  public static int computeMemoryBytes(int centroidCount, int rowCount) {
     return Integer.BYTES
         + getPaddedCount(centroidCount) * Short.BYTES
         + SLOT_COUNT * (Long.BYTES + rowCount * Float.BYTES);
@@ -74,25 +83,37 @@ public final class GroupBounds {
     return Math.ceilDiv(centroidCount, Panel.MAX_WIDTH) * Panel.MAX_WIDTH;
   }
 
+  /** Lowers the written levels to a range around the median, which keeps them valid. */
   public void writeTo(ByteBuffer target) {
-    target.putInt(baseBits).asShortBuffer().put(entries);
-    target
-        .position(target.position() + entries.length * Short.BYTES)
-        .asFloatBuffer()
-        .put(references);
+    int minLevel =
+        Math.max(0, estimateMedianLevel() + LEVELS_PER_DOUBLING - VectorLevels.LEVEL_RANGE);
+    short[] words = new short[entries.length / 2];
+    VectorLevels.encodeEntries(entries, minLevel, words);
+    target.putInt(baseBits).putInt(minLevel).asShortBuffer().put(words);
+    target.position(target.position() + words.length * Short.BYTES).asFloatBuffer().put(references);
     target.position(target.position() + references.length * Float.BYTES);
     Arrays.stream(modelIds).forEach(target::putLong);
   }
 
   public void readFrom(ByteBuffer source) {
     baseBits = source.getInt();
-    source.asShortBuffer().get(entries);
-    source
-        .position(source.position() + entries.length * Short.BYTES)
-        .asFloatBuffer()
-        .get(references);
+    int minLevel = source.getInt();
+    short[] words = new short[entries.length / 2];
+    source.asShortBuffer().get(words);
+    VectorLevels.decodeEntries(words, minLevel, entries);
+    source.position(source.position() + words.length * Short.BYTES).asFloatBuffer().get(references);
     source.position(source.position() + references.length * Float.BYTES);
     Arrays.setAll(modelIds, _ -> source.getLong());
+  }
+
+  private int estimateMedianLevel() {
+    int[] sample = new int[LEVEL_SAMPLE_SIZE];
+    Arrays.setAll(
+        sample,
+        index ->
+            Short.toUnsignedInt(entries[index * entries.length / LEVEL_SAMPLE_SIZE]) >> SLOT_BITS);
+    Arrays.sort(sample);
+    return sample[LEVEL_SAMPLE_SIZE / 2];
   }
 
   /** Returns the slot of {@code modelId}, or {@link #NO_SLOT}. */

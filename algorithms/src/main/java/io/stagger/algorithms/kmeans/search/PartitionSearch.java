@@ -15,6 +15,7 @@ import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,12 +172,16 @@ public final class PartitionSearch {
     return (double) pass.scoreCount / order.length / centroids.getCount();
   }
 
-  /** Returns the size of the row order and the bounds. */
+  /** Returns the encoded size of the row order and the bounds. */
   public long computeBoundBytes() {
+    return sumBoundBytes(GroupBounds::computeEncodedBytes);
+  }
+
+  /** {@code groupBytes} takes the centroid count and the row count of a group. */
+  private long sumBoundBytes(IntBinaryOperator groupBytes) {
     long byteCount = 1 + (long) order.length * Integer.BYTES;
     for (int group = 0; group < groupCount; group++) {
-      byteCount +=
-          GroupBounds.computeEncodedBytes(context.shape.centroidCount(), getRowCount(group));
+      byteCount += groupBytes.applyAsInt(context.shape.centroidCount(), getRowCount(group));
     }
     return byteCount;
   }
@@ -217,7 +222,9 @@ public final class PartitionSearch {
     if (bounds != null) {
       return bounds;
     }
-    cachedBounds = context.budget.admitCache(new GroupBounds[groupCount], computeBoundBytes());
+    cachedBounds =
+        context.budget.admitCache(
+            new GroupBounds[groupCount], sumBoundBytes(GroupBounds::computeMemoryBytes));
     return cachedBounds.get();
   }
 

@@ -67,7 +67,7 @@ public record SearchShape(int centroidCount, int dimensionCount) {
 
   /** Returns whether sending bounds to another worker costs less than computing them there. */
   public boolean transfersBounds() {
-    long boundBytes = GroupBounds.computeEncodedBytes(centroidCount, getGroupRowCount());
+    long boundBytes = GroupBounds.computeMemoryBytes(centroidCount, getGroupRowCount());
     return (long) centroidCount * dimensionCount * getGroupRowCount()
         >= MIN_PRODUCTS_PER_BOUND_BYTE * boundBytes;
   }
