@@ -46,9 +46,9 @@ record CentroidUpdate(Centroids centroids, boolean hasChanges, double shift) {
   }
 
   static CentroidUpdate applyShards(
-      Centroids previous, List<ByteBuffer> updates, ParallelLoop loop) {
+      Centroids previous, List<ByteBuffer> updates, JobContext context, ParallelLoop loop) {
     int dimensionCount = previous.getDimensionCount();
-    float[] values = previous.getValues().clone();
+    float[] values = context.centroidCopier.takeCopy(previous);
     double[] squaredShifts = new double[previous.getCount()];
     loop.forEachIndex(
         updates.size(),

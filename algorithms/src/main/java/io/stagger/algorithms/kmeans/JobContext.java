@@ -39,6 +39,8 @@ final class JobContext {
   /** The format of the sum of squared distances. */
   final ExactSumFormat inertiaFormat;
 
+  final CentroidCopier centroidCopier = new CentroidCopier();
+
   private final Multiplier multiplier;
   private final CacheBudget budget;
 

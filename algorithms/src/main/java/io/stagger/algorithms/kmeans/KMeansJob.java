@@ -143,7 +143,8 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
       case Seeding seeding -> assembleSeeds(seeding, updates, loop);
       case Lloyd lloyd when lloyd.isLastRound() -> finishJob(lloyd, updates);
       case Lloyd lloyd ->
-          createNextRound(lloyd, CentroidUpdate.applyShards(lloyd.centroids(), updates, loop));
+          createNextRound(
+              lloyd, CentroidUpdate.applyShards(lloyd.centroids(), updates, context, loop));
       case Finished _ -> throw new IllegalArgumentException("the job is finished");
     };
   }

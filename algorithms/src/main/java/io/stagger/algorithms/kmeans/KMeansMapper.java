@@ -78,8 +78,11 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   @Override
   public void prepareNextMap(KMeansModel model) {
-    if (model instanceof KMeansModel.Lloyd lloyd && choosePruning(lloyd) == Pruning.SORTED) {
-      search.renewExpiringBounds(lloyd.computeId(), lloyd.centroids());
+    if (model instanceof KMeansModel.Lloyd lloyd) {
+      context.centroidCopier.prepareCopy(lloyd.centroids());
+      if (choosePruning(lloyd) == Pruning.SORTED) {
+        search.renewExpiringBounds(lloyd.computeId(), lloyd.centroids());
+      }
     } else if (model instanceof KMeansModel.Seeding && context.settings.maxRounds() > 0) {
       search.cachePanels();
     }
