@@ -40,6 +40,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Exact reduces](exact-round-reduce.md)
 - [Sharded exact rounds](exact-round-sharding.md)
 - [The end of an exact round](exact-round-tails.md)
+- [Work for the wait between two exact rounds](exact-round-idle-work.md)
 - [Cosine k-means](kmeans-cosine.md)
 - [k-means in int8](kmeans-int8.md)
 - [The k-means kernel without oneDNN](kmeans-java-kernel.md)

@@ -58,3 +58,29 @@ The model keeps the next event of each rejected candidate, without its coordinat
 
 The other 3.4 s of products are now spread over the cluster. The seeds were identical at k = 50,000, and identical to release 9d369297 at k = 21,000.
 Shorter intervals lose on an estimate: each round waits for the slowest worker's replay. The gain at 250 workers is not measured, and is probably only 2 to 3 s.
+
+## One replay on one root
+
+Seeding took 14 s on 32 machines. First the replay became parallel (db8817e6): a window finds each event's few possible neighbors with the int8 kernel, instead of scanning
+up to 255 seeds on one thread. Partitions also drop a candidate that the earlier intervals reject until the horizon.
+
+| 800,000 points, four threads, new JVMs, three seeds in turns | Replay, s | Updates, MB |
+|---|---|---|
+| Before | 5.8, 4.8, 5.3 | 152, 179, 179 |
+| After | 3.3, 2.7, 3.6 | 102, 108, 103 |
+
+The 9.7 s in that commit's message was one run beside a build.
+
+**Wrong guess: that a cheaper replay would be enough.** On 250 machines, seeding then took 22 s with idle cores. A healthy worker replayed an interval in 0.2 s. A worker at a third
+of the speed took 1.2 to 2.5 s, and 8.2 s for the first, because it also compiled the kernel and replicated its points. All five intervals waited for it, and no replica existed to steal from.
+
+| Option | Outcome |
+|---|---|
+| One interval, which every worker replays | Not built. Each downloads 260 MB, and the slow worker would reach the first pass after the others had ended it. |
+| One root replays, and publishes the seeds | Not built. That root would send 77 MB to each of 15 groups. |
+| **One root replays and publishes row indexes; a sharded round fetches those rows** | Chosen. A slow worker only weighs and sends its own points. |
+
+That is three rounds for the main job. The root gets 263 MB, and replays them in 3.2 s on four cold threads here. It first tests events against 1,024 seeds, which was not timed by itself.
+Intervals remain for candidates beyond the memory estimate or 256 MiB. The seeds are unchanged at k = 50,000, and equal those of 9d369297 at k = 21,000.
+
+**The cost.** A small job has one more round for each horizon. If the root itself is slow, which happens in 1% of the jobs, all workers wait for its replay.
