@@ -26,6 +26,7 @@ public final class GraphBlockWriter {
 
   private long firstVertex;
   private int vertexCount;
+  private int edgeCount;
   private boolean weighted;
   private int[] outDegrees = IntArrays.EMPTY_ARRAY;
 
@@ -84,6 +85,7 @@ public final class GraphBlockWriter {
   public void startUnit(long firstVertex, int vertexCount, int edgeCount, boolean weighted) {
     this.firstVertex = firstVertex;
     this.vertexCount = vertexCount;
+    this.edgeCount = edgeCount;
     this.weighted = weighted;
     runCount = 0;
     nearCount = 0;
@@ -111,15 +113,17 @@ public final class GraphBlockWriter {
       int toRun,
       long[] targets,
       double @Nullable [] weights) {
-    int edgeCount = offsets[toRun] - offsets[fromRun];
     runSources = IntArrays.grow(runSources, runCount + toRun - fromRun);
     runEnds = IntArrays.grow(runEnds, runCount + toRun - fromRun);
-    farTargets = LongArrays.grow(farTargets, farCount + edgeCount);
-    farSources = IntArrays.grow(farSources, farCount + edgeCount);
+    reserveFarEdges(farCount + offsets[toRun] - offsets[fromRun]);
     if (weighted && weights != null) {
       splitWeights(sources, offsets, fromRun, toRun, targets, weights);
     }
     splitEdges(sources, offsets, fromRun, toRun, targets);
+  }
+
+  public int getEdgeCount() {
+    return nearCount + farCount;
   }
 
   /** Counts the edges so far whose target is outside an interval that contains this unit. */
@@ -133,11 +137,13 @@ public final class GraphBlockWriter {
 
   /** Returns the block, in one segment of {@code allocator}. */
   public MemorySegment finishUnit(VertexIds ids, SegmentAllocator allocator) {
-    sortFarEdges();
+    int[] farOrder = sortFarEdges();
     int farRowCount = markFarRows();
     targetWriter.clearBytes();
     targetWriter.writeDifferences(farTargets, farRowCount);
     MemorySegment targetBytes = targetWriter.toSegment();
+    // The block of a weighted vertex with very many edges needs this memory.
+    farTargets = weighted ? LongArrays.EMPTY_ARRAY : farTargets;
     MemorySegment idBytes = IdCodec.encodeIds(ids);
     BlockHeader header =
         new BlockHeader(
@@ -153,7 +159,7 @@ public final class GraphBlockWriter {
     header.writeHeader(block);
     accumulateCounts(rowOffsets, vertexCount + 2);
     if (weighted) {
-      writeWeights(header.sliceSection(block, Section.WEIGHTS));
+      writeWeights(farOrder, header.sliceSection(block, Section.WEIGHTS));
     }
     sortNearEdges();
     copyInts(rowOffsets, header.sliceSection(block, Section.NEAR_OFFSETS));
@@ -169,6 +175,18 @@ public final class GraphBlockWriter {
   private static boolean isNear(int source, long row, int vertexCount) {
     return Long.compareUnsigned(row, vertexCount) < 0
         && source - (int) row == (short) (source - (int) row);
+  }
+
+  /** Large arrays get their final size at once, because a copy would need both in the heap. */
+  private void reserveFarEdges(int count) {
+    if (count > farTargets.length
+        || count > farSources.length
+        || (weighted && count > farWeights.length)) {
+      int capacity = count > edgeCount / 4 ? edgeCount : count + count / 2;
+      farTargets = LongArrays.ensureCapacity(farTargets, capacity, farCount);
+      farSources = IntArrays.ensureCapacity(farSources, capacity, farCount);
+      farWeights = weighted ? DoubleArrays.ensureCapacity(farWeights, capacity) : farWeights;
+    }
   }
 
   private void splitEdges(int[] sources, int[] offsets, int fromRun, int toRun, long[] targets) {
@@ -212,26 +230,25 @@ public final class GraphBlockWriter {
           nearWeights = DoubleArrays.grow(nearWeights, near + 1);
           nearWeights[near++] = weights[edge];
         } else {
-          farWeights = DoubleArrays.grow(farWeights, far + 1);
           farWeights[far++] = weights[edge];
         }
       }
     }
   }
 
-  private void sortFarEdges() {
+  /** Returns the input index of each sorted edge if the unit is weighted, and otherwise nothing. */
+  private int[] sortFarEdges() {
     if (!weighted) {
       sorter.sortPairs(farTargets, farSources, farCount);
-      return;
+      return IntArrays.EMPTY_ARRAY;
     }
     int[] order = new int[farCount];
     Arrays.setAll(order, edge -> edge);
-    sorter.sortPairs(farTargets, order, farCount);
-    double[] weights = farWeights;
-    farWeights = new double[farCount];
-    Arrays.setAll(farWeights, edge -> weights[order[edge]]);
-    Arrays.setAll(order, edge -> farSources[order[edge]]);
-    farSources = order;
+    new PairSorter().sortPairs(farTargets, order, farCount);
+    int[] sources = farSources;
+    farSources = new int[farCount];
+    Arrays.setAll(farSources, edge -> sources[order[edge]]);
+    return order;
   }
 
   /**
@@ -271,7 +288,7 @@ public final class GraphBlockWriter {
     }
   }
 
-  private void writeWeights(MemorySegment section) {
+  private void writeWeights(int[] farOrder, MemorySegment section) {
     int[] cursors = Arrays.copyOfRange(rowOffsets, 1, vertexCount + 1);
     for (int run = 0, edge = 0; run < runCount; run++) {
       for (; edge != runEnds[run]; edge++) {
@@ -279,7 +296,9 @@ public final class GraphBlockWriter {
         section.setAtIndex(FLOAT64, cursors[row]++, nearWeights[edge]);
       }
     }
-    MemorySegment.copy(farWeights, 0, section, FLOAT64, (long) Double.BYTES * nearCount, farCount);
+    for (int edge = 0; edge < farCount; edge++) {
+      section.setAtIndex(FLOAT64, (long) nearCount + edge, farWeights[farOrder[edge]]);
+    }
   }
 
   private static void copyInts(int[] values, MemorySegment section) {

@@ -29,6 +29,7 @@ final class BuildPhase implements Phase {
   private final UnitCut cut;
   private final Map<String, Double> metrics;
   private final ScratchPool<UnitReader> readers = new ScratchPool<>(UnitReader::new);
+  private final ScratchPool<GraphBlockWriter> writers = new ScratchPool<>(GraphBlockWriter::new);
 
   BuildPhase(
       RangePlan plan,
@@ -73,7 +74,10 @@ final class BuildPhase implements Phase {
 
   @Override
   public byte[] runTask(int task, TaskContext context) {
-    return readers.useObject(reader -> buildUnit(task, reader, context));
+    return writers.useObject(writer -> {
+      VertexIds ids = readers.useObject(reader -> readUnit(task, reader, writer, context));
+      return storeUnit(task, ids, writer, context);
+    });
   }
 
   @Override
@@ -115,9 +119,11 @@ final class BuildPhase implements Phase {
         : List.of(InputRange.ofTask(CollectPhase.NAME, CollectPhase.PAGES, range));
   }
 
-  private byte[] buildUnit(int unit, UnitReader reader, TaskContext context) {
+  private VertexIds readUnit(
+      int unit, UnitReader reader, GraphBlockWriter writer, TaskContext context) {
     int input = cut.listSlices(unit).size();
-    VertexIds ids = reader.startUnit(plan, cut, unit, PageCodec.listPieces(context, 0, input));
+    VertexIds ids =
+        reader.startUnit(plan, cut, unit, PageCodec.listPieces(context, 0, input), writer);
     for (int range = cut.firstRanges()[unit]; range < cut.getEndRange(unit); range++) {
       int endInput = input + 2 + listPageInputs(range).size();
       List<Piece> pieces = PageCodec.listPieces(context, input + 2, endInput);
@@ -126,25 +132,29 @@ final class BuildPhase implements Phase {
         reader.addRange(
             context.getPieces(input).getFirst(),
             storedPageFlags[range] == 0 ? pages.selectPages(range, pieces) : pieces,
-            farNumbers);
+            farNumbers,
+            writer);
       }
       input = endInput;
     }
+    return ids;
+  }
+
+  private byte[] storeUnit(int unit, VertexIds ids, GraphBlockWriter writer, TaskContext context) {
     // The edges between workers are those of an even division of consecutive units.
     int workerCount = settings.workerCount();
     long worker = (long) unit * workerCount / getTaskCount();
     int firstUnit = (int) Math.ceilDiv(worker * getTaskCount(), workerCount);
     int endUnit = (int) Math.ceilDiv((worker + 1) * getTaskCount(), workerCount);
     long[] firstVertices = cut.firstVertices();
-    long unitCutCount =
-        reader.writer.countEdgesOutside(firstVertices[unit], firstVertices[unit + 1]);
+    long unitCutCount = writer.countEdgesOutside(firstVertices[unit], firstVertices[unit + 1]);
     long workerCutCount =
-        reader.writer.countEdgesOutside(firstVertices[firstUnit], firstVertices[endUnit]);
+        writer.countEdgesOutside(firstVertices[firstUnit], firstVertices[endUnit]);
     MemorySegment block =
-        reader.writer.finishUnit(
+        writer.finishUnit(
             ids,
             (byteCount, _) -> {
-              new SizeLimits(settings).checkBlockBytes(byteCount, ids, reader.getEdgeCount());
+              new SizeLimits(settings).checkBlockBytes(byteCount, ids, writer.getEdgeCount());
               return MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)]);
             });
     context.storeBlock(GraphPipeline.GRAPH_ROLE, unit, block);

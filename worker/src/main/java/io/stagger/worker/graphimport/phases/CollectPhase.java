@@ -114,7 +114,12 @@ final class CollectPhase implements Phase {
       Piece page = pieces.get(index);
       context.writePiece(PAGES, 0, page.bytes(), page.offset(), page.length());
     }
-    numbering.numberIds(pieces, weighted, RemoteRowEstimator.chooseWindowCount(plan));
+    int windowCount = RemoteRowEstimator.chooseWindowCount(plan);
+    if (ranked == null) {
+      numbering.numberIds(pieces, weighted, windowCount);
+    } else {
+      numbering.adoptNumbers(pieces, weighted, windowCount, ranked.numbers().length);
+    }
     writeFarNumbers(numbering, context);
 
     int[] numbers = ranked == null ? numbering.listUsedNumbers() : ranked.numbers();

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Gives ascending <em>numbers</em> to the integer ids of a range's sorted pages, in one pass and
@@ -77,6 +78,43 @@ final class IdNumbering {
 
   /** Numbers the ids of {@code pages}, which are sorted and have a small span of sources. */
   void numberIds(List<Piece> pages, boolean weighted, int newWindowCount) {
+    scanPages(
+        pages,
+        weighted,
+        newWindowCount,
+        (reader, farOffset) -> {
+          farTargets = LongArrays.grow(farTargets, farOffset + page.getFarCount());
+          page.readFarTargets(reader, farTargets, farOffset);
+        });
+    numberFarTargets();
+    mergeWindowMasks();
+  }
+
+  /** As {@link #numberIds}, for {@code pages} whose ids are the numbers below {@code idCount}. */
+  void adoptNumbers(List<Piece> pages, boolean weighted, int newWindowCount, int idCount) {
+    scanPages(
+        pages,
+        weighted,
+        newWindowCount,
+        (reader, farOffset) -> {
+          farTargets = LongArrays.grow(farTargets, page.getFarCount(), 0);
+          page.readFarTargets(reader, farTargets, 0);
+          farNumbers = IntArrays.grow(farNumbers, farOffset + page.getFarCount());
+          for (int edge = 0; edge < page.getFarCount(); edge++) {
+            farNumbers[farOffset + edge] = (int) farTargets[edge];
+          }
+        });
+    firstIntervalNumber = (int) firstIntervalId;
+    numberCount = idCount;
+    mergeWindowMasks();
+  }
+
+  /** Finds the interval. {@code onFarTargets} gets a page's reader, and its first far edge. */
+  private void scanPages(
+      List<Piece> pages,
+      boolean weighted,
+      int newWindowCount,
+      ObjIntConsumer<PieceReader> onFarTargets) {
     List<PageHeader> headers = pages.stream().map(PageHeader::readHeader).toList();
     firstSource = headers.stream().mapToLong(PageHeader::firstSource).min().orElse(0);
     long lastSource = headers.stream().mapToLong(PageHeader::lastSource).max().orElse(-1);
@@ -94,8 +132,7 @@ final class IdNumbering {
       PieceReader reader = PageCodec.openPage(piece, weighted, page);
       int farOffset = pageFarOffsets.topInt();
       pageFarOffsets.add(Math.addExact(farOffset, page.getFarCount()));
-      farTargets = LongArrays.grow(farTargets, pageFarOffsets.topInt());
-      page.readFarTargets(reader, farTargets, farOffset);
+      onFarTargets.accept(reader, farOffset);
       scanPage(farOffset);
     }
     int from = 0;
@@ -108,7 +145,10 @@ final class IdNumbering {
     }
     firstIntervalId = firstSource - MAX_NEAR_DISTANCE + from;
     intervalLength = to - from;
-    numberFarTargets();
+  }
+
+  private void mergeWindowMasks() {
+    int from = (int) (firstIntervalId - firstSource) + MAX_NEAR_DISTANCE;
     windowMasks = ByteArrays.grow(windowMasks, numberCount, 0);
     Arrays.fill(windowMasks, 0, numberCount, (byte) 0);
     System.arraycopy(nearMasks, from, windowMasks, firstIntervalNumber, intervalLength);

@@ -24,12 +24,13 @@ record RankedEdges(List<Piece> pages, long[] sortedIds, int[] numbers, long[] cl
     EdgeRuns runs = new PageCodec(pool).readPages(pages, weighted).groupBySource(pool);
     long[] ids = replaceIds(runs);
     int[] order = pool.computeOrder(ids, ids.length);
+    ids = Permutations.gatherLongs(ids, order);
     int[] ranks = Permutations.invertOrder(order);
     replaceNumbers(runs.sources, runs.runCount, ranks);
     replaceNumbers(runs.targets, runs.getEdgeCount(), ranks);
     return new RankedEdges(
         new PageCodec(INTEGERS).encodePages(runs),
-        Permutations.gatherLongs(ids, order),
+        ids,
         Permutations.createIdentity(ids.length),
         new long[0]);
   }

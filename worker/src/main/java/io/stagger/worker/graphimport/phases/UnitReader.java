@@ -14,27 +14,25 @@ import java.util.List;
 
 /** Passes the edges of a unit to a block writer, page by page. One thread reuses an instance. */
 final class UnitReader {
-  final GraphBlockWriter writer = new GraphBlockWriter();
-
   private final EdgePage page = new EdgePage();
   private long[] vertexByNumber = LongArrays.EMPTY_ARRAY;
   private int[] sources = IntArrays.EMPTY_ARRAY;
   private long[] targets = LongArrays.EMPTY_ARRAY;
   private long firstVertex;
   private int vertexCount;
-  private int edgeCount;
   private boolean weighted;
 
   /** The id minus the number of the current range's sources and near targets. */
   private long intervalOffset;
 
   /** Starts the block of {@code unit}, and returns the ids of its {@code slices}. */
-  VertexIds startUnit(RangePlan plan, UnitCut cut, int unit, List<Piece> slices) {
+  VertexIds startUnit(
+      RangePlan plan, UnitCut cut, int unit, List<Piece> slices, GraphBlockWriter writer) {
     IdPool pool = plan.createPool();
     weighted = plan.getSettings().weighted();
     firstVertex = cut.firstVertices()[unit];
     vertexCount = (int) (cut.firstVertices()[unit + 1] - firstVertex);
-    edgeCount = 0;
+    int edgeCount = 0;
     long[] ids = new long[vertexCount];
     int start = 0;
     for (Piece slice : slices) {
@@ -48,17 +46,13 @@ final class UnitReader {
     return pool.toVertexIds(ids, plan.isUnsigned());
   }
 
-  int getEdgeCount() {
-    return edgeCount;
-  }
-
   /**
    * Adds those edges of one range whose sources are in the unit.
    *
    * @param table the range's {@link ResolvePhase#VERTEX_BY_NUMBER}
    * @param farNumbers the {@link CollectPhase#FAR_NUMBERS} of each of {@code pages}
    */
-  void addRange(Piece table, List<Piece> pages, List<Piece> farNumbers) {
+  void addRange(Piece table, List<Piece> pages, List<Piece> farNumbers, GraphBlockWriter writer) {
     PieceReader reader = new PieceReader(table);
     intervalOffset = reader.readNumber();
     int numberCount = reader.readInt();
@@ -69,7 +63,7 @@ final class UnitReader {
       if (findLocalIndex(header.lastSource()) >= 0
           && findLocalIndex(header.firstSource()) < vertexCount) {
         PieceReader _ = PageCodec.openPage(pages.get(index), weighted, page);
-        addPage(new PieceReader(farNumbers.get(index)));
+        addPage(new PieceReader(farNumbers.get(index)), writer);
       }
     }
   }
@@ -79,7 +73,7 @@ final class UnitReader {
     return vertexByNumber[(int) (source - intervalOffset)] - firstVertex;
   }
 
-  private void addPage(PieceReader farNumbers) {
+  private void addPage(PieceReader farNumbers, GraphBlockWriter writer) {
     int fromRun = 0;
     while (findLocalIndex(page.sources[fromRun]) < 0) {
       fromRun++;
