@@ -7,8 +7,12 @@ import io.stagger.worker.fixedpoint.proto.Progress;
 
 /** The rules by which a root decides that the values deserve a final snapshot. */
 final class Convergence {
-  /** The residual estimate is multiplied by this once, and again after each missed tolerance. */
-  private static final double FIRST_RESIDUAL_FACTOR = 1.5;
+  /**
+   * The residual estimate is multiplied by this, and by more after each missed tolerance. A
+   * snapshot has its own aggregates, which can double a residual that has one sign in closed
+   * cycles.
+   */
+  private static final double FIRST_RESIDUAL_FACTOR = 2;
 
   private static final double RESIDUAL_FACTOR_GROWTH = 1.5;
 

@@ -109,7 +109,7 @@ final class ChangeAccumulator extends Accumulator {
 
   @Override
   synchronized void drainList(int list, double threshold, List<Section> sections) {
-    if (norms[list] == 0) {
+    if (getPendingChange(list) <= threshold) {
       return;
     }
     int start = layout.getStart(list);

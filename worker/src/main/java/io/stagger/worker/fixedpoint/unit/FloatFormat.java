@@ -56,6 +56,9 @@ enum FloatFormat {
     }
   };
 
+  /** The mean relative error of {@link #COMPACT}. */
+  static final double MEAN_COMPACT_ERROR = 5.4e-9;
+
   private static final int FRACTION_BITS = 25;
   private static final int DROPPED_BITS = 52 - FRACTION_BITS;
   private static final int MAX_RELATIVE_EXPONENT = 63;

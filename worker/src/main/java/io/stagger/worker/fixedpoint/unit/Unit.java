@@ -34,7 +34,7 @@ public final class Unit {
   /** A slow vertex is pushed at this multiple of the mean residual for its size. */
   private static final double MIN_PUSH_RATIO = 2;
 
-  private static final int STATE_HEADER_BYTES = 13;
+  private static final int STATE_HEADER_BYTES = 14;
 
   private final UnitJob job;
   private final GraphBlock block;
@@ -59,6 +59,9 @@ public final class Unit {
 
   /** From the publication of totals until the next dense task, the values must move exactly. */
   private boolean isFrozen;
+
+  /** Whether the job's certificate would amplify the error of compact values too much. */
+  private boolean needsExactValues;
 
   /** The part of {@link #remainingChange} that is not in {@link #slowSubgraph}. */
   private double sweepChange;
@@ -172,8 +175,12 @@ public final class Unit {
     return state;
   }
 
+  private boolean allowsCompactValues() {
+    return job.allowsCompactValues() && !needsExactValues;
+  }
+
   private FloatFormat selectMoveFormat() {
-    return job.allowsCompactValues() && !isFrozen ? FloatFormat.COMPACT : FloatFormat.EXACT;
+    return allowsCompactValues() && !isFrozen ? FloatFormat.COMPACT : FloatFormat.EXACT;
   }
 
   /** Returns the aggregates of the present values. */
@@ -256,6 +263,7 @@ public final class Unit {
     program.setAggregates(aggregates);
     lastWork += getDenseWork();
     if (job.getMode() == ExchangeMode.CHANGES) {
+      needsExactValues = job.amplifiesCompactError(aggregates);
       return runDenseTask(vertices, residual, outbox);
     }
     double change = sweepVertices(vertices);
@@ -365,7 +373,7 @@ public final class Unit {
     TotalsOutbox.Publisher publisher = outbox.createPublisher(getIndex());
     int farDepth = vertices.combineFarRows(publisher);
     lastWork = getDenseWork() / PASSES_PER_TASK;
-    publisher.finishRows(new Rounding(farDepth, 0, job.allowsCompactValues() && !isExact));
+    publisher.finishRows(new Rounding(farDepth, 0, allowsCompactValues() && !isExact));
     isFrozen = true;
     return createTotals(0);
   }
@@ -454,7 +462,8 @@ public final class Unit {
     ByteBuffer.wrap(output)
         .putDouble(remainingChange)
         .putInt(denseTaskCount)
-        .put((byte) (isFrozen ? 1 : 0));
+        .put((byte) (isFrozen ? 1 : 0))
+        .put((byte) (needsExactValues ? 1 : 0));
     format.writeValues(getValues(), count, output, STATE_HEADER_BYTES);
     format.writeValues(getState().getInbound(), count, output, STATE_HEADER_BYTES + columnBytes);
     return ByteBuffer.wrap(output);
@@ -468,6 +477,7 @@ public final class Unit {
     remainingChange = header.getDouble();
     denseTaskCount = header.getInt();
     isFrozen = header.get() != 0;
+    needsExactValues = header.get() != 0;
     FloatFormat format = selectMoveFormat();
     int count = getVertexCount();
     double[] newValues = new double[count];

@@ -39,6 +39,8 @@ public final class UnitJob {
   /** For values that sum to 1, the compact format then takes a few percent of the tolerance. */
   private static final double MIN_COMPACT_TOLERANCE = 5e-7;
 
+  private static final double MAX_COMPACT_SHARE = 0.2;
+
   private final FixedPointJob job;
   private final StoredGraphMetadata graph;
   private final ExchangeMode mode;
@@ -107,6 +109,17 @@ public final class UnitJob {
   /** Returns whether the error of {@link FloatFormat#COMPACT} is probably negligible. */
   boolean allowsCompactValues() {
     return mode == ExchangeMode.CHANGES && job.getTolerance() >= MIN_COMPACT_TOLERANCE;
+  }
+
+  /**
+   * Returns whether compact values would take much of the tolerance at the graph's {@code
+   * aggregates}, as they do at a high damping. It assumes that the scaled values sum to 1.
+   */
+  boolean amplifiesCompactError(double[] aggregates) {
+    Certificate converged = computeCertificate(new UnitTotals(0, aggregates, 0));
+    double residual = FloatFormat.MEAN_COMPACT_ERROR / converged.resultScale();
+    return computeCertificate(new UnitTotals(residual, aggregates, 0)).errorBound()
+        > MAX_COMPACT_SHARE * job.getTolerance();
   }
 
   /**

@@ -87,6 +87,19 @@ class UnitPropertyTest {
     assertThat(grid.totalWork).isLessThan(40 * stepWork);
   }
 
+  /** Rounding of urgent changes, moves or totals must stay below what such a damping removes. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void highDampingIsCertifiedInOneGlobalRound(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    EdgeList edges = EdgeList.generateWeb(random, 1500, false);
+    UnitGrid grid = new UnitGrid(random, edges, new PageRank(), Map.of("damping", "0.995"));
+
+    assertThat(grid.runToCompletion().errorBound()).isLessThan(1e-6);
+
+    assertThat(grid.globalRoundCount).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void lostChangesCostOnlyGlobalRounds(long seed) {
