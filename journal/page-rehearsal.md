@@ -55,3 +55,11 @@ The machines default to BBR, whose pacing may slow the engine's bursts. Loopback
 
 The first run at full size led to changes in the import's scheduling, the exchange of totals, seeding and the sockets, most of them tested only in the simulator.
 Do they verify and gain on real machines, before 250 are spent on them?
+
+**Yes.** At c7c2d788, with seed 2 and after 60 idle seconds, the night verified in 214 s. PageRank took 79 s: 35 to import and 40 to iterate, with 19 rounds, 2 global rounds and 89 GB.
+k-means took 135 s, on older processors (EPYC family 25), where its compute threads needed 337 core-seconds instead of 221. I did not separate the processor from the seed or the build.
+
+## Hashed ids
+
+With hashed ids and shuffled lines, nearly every edge crosses the network during the import, which loopback hides. The input of `page-32` then has 70 GiB, more than
+the development machine's disk. Does that graph verify, and how much longer than crawl order does it take? 16 machines give each worker the edges of a worker of `page-32`.
