@@ -83,7 +83,10 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
       if (choosePruning(lloyd) == Pruning.SORTED) {
         search.renewExpiringBounds(lloyd.computeId(), lloyd.centroids());
       }
-    } else if (model instanceof KMeansModel.Seeding && context.settings.maxRounds() > 0) {
+    } else if (model instanceof KMeansModel.Seeding seeding
+        && seeding.centroids().getCount() > 0
+        && context.settings.maxRounds() > 0) {
+      // The round of the first seed is too short: the principal axes would delay the next maps.
       search.cachePanels();
     }
   }
