@@ -81,6 +81,9 @@ final class Scheduler {
   /** The number of lanes for which this worker's dense tasks have earned a flush. */
   private double flushCredit;
 
+  /** The tasks that remain of the flush that an idle thread has started. */
+  private int idleFlushCount;
+
   private double sparseNanos;
   private double urgentFlushNanos;
   private long eventCount;
@@ -234,8 +237,24 @@ final class Scheduler {
     long minFlushNanos = runner.hasHops() ? flushNanos : hopNanos;
     return startHop(hopNanos)
         || (reductions.tryAcquire(hopNanos) && tasks.startReduction())
-        || (idleFlushes.tryAcquire(minFlushNanos / 2)
-            && exchange.startChangeFlush(Integer.MAX_VALUE, flushNanos, minFlushNanos));
+        || startIdleFlush(flushNanos, minFlushNanos);
+  }
+
+  /** Flushes all lanes that are due, in one task for each thread. */
+  private boolean startIdleFlush(long periodNanos, long minAgeNanos) {
+    if (idleFlushCount == 0 && idleFlushes.tryAcquire(minAgeNanos / 2)) {
+      idleFlushCount = executor.getThreadCount();
+    }
+    if (idleFlushCount == 0) {
+      return false;
+    }
+    int laneCount =
+        --idleFlushCount == 0
+            ? Integer.MAX_VALUE
+            : Math.ceilDiv(exchange.getActiveLaneCount(), executor.getThreadCount());
+    boolean hasStarted = exchange.startChangeFlush(laneCount, periodNanos, minAgeNanos);
+    idleFlushCount = hasStarted ? idleFlushCount : 0;
+    return hasStarted;
   }
 
   private boolean startHop(long intervalNanos) {
