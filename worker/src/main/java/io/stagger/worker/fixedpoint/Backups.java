@@ -2,7 +2,6 @@ package io.stagger.worker.fixedpoint;
 
 import io.stagger.worker.fixedpoint.proto.Backup;
 import io.stagger.worker.fixedpoint.proto.Message;
-import io.stagger.worker.fixedpoint.unit.ExchangeMode;
 import io.stagger.worker.fixedpoint.unit.UnitJob;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -29,7 +28,8 @@ final class Backups {
 
   /** Runs in a task. Only a linear job accepts values that it has never computed. */
   static Content encodeValues(UnitJob job, double[] values) {
-    if (job.getMode() == ExchangeMode.CHANGES) {
+    // With a low tolerance, each takeover would undo the last digits again.
+    if (job.allowsCompactValues()) {
       float[] rounded = new float[values.length];
       boolean isValid = true;
       for (int vertex = 0; vertex < values.length; vertex++) {

@@ -107,7 +107,7 @@ public final class UnitJob {
   }
 
   /** Returns whether the error of {@link FloatFormat#COMPACT} is probably negligible. */
-  boolean allowsCompactValues() {
+  public boolean allowsCompactValues() {
     return mode == ExchangeMode.CHANGES && job.getTolerance() >= MIN_COMPACT_TOLERANCE;
   }
 
