@@ -27,7 +27,6 @@ final class CheckpointTimer {
   private final int halvingCount;
   private final long startNanos;
   private long snapshotNanos;
-  private boolean isAbandoned;
 
   /** An explicit interval holds whatever the checkpoints cost. */
   CheckpointTimer(
@@ -53,16 +52,10 @@ final class CheckpointTimer {
     long intervalNanos = Math.max(minIntervalNanos, minIntervalSteps * stepNanos.getAsLong());
     long delayNanos =
         Math.clamp(snapshotNanos - startNanos, intervalNanos >> halvingCount, intervalNanos);
-    return isAbandoned || loop.nanoTime() - snapshotNanos >= delayNanos;
+    return loop.nanoTime() - snapshotNanos >= delayNanos;
   }
 
   void onSnapshotStarted() {
     snapshotNanos = loop.nanoTime();
-    isAbandoned = false;
-  }
-
-  /** A snapshot that cannot commit must not postpone the next one. */
-  void onSnapshotAbandoned() {
-    isAbandoned = true;
   }
 }

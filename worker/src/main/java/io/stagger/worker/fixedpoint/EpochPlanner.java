@@ -29,6 +29,7 @@ final class EpochPlanner {
   private final Exchange exchange;
   private Progress progress = Progress.getDefaultInstance();
   private long minEpochId;
+  private boolean hasUnconfirmedSnapshot;
 
   EpochPlanner(Grid grid, UnitJob job, Links links, StatusBoard board, Exchange exchange) {
     this.grid = grid;
@@ -55,6 +56,16 @@ final class EpochPlanner {
 
   void setProgress(Progress next) {
     progress = next;
+  }
+
+  /** Only a snapshot's root learns that it has committed. */
+  void setHasUnconfirmedSnapshot(boolean isUnconfirmed) {
+    hasUnconfirmedSnapshot = isUnconfirmed;
+  }
+
+  /** A recovery exchanges totals anyway, so it repeats the snapshot that it may abandon. */
+  Epoch.Snapshot chooseRecoverySnapshot() {
+    return hasUnconfirmedSnapshot ? Epoch.Snapshot.CHECKPOINT : Epoch.Snapshot.NONE;
   }
 
   /** Later epochs get at least {@code epochId}, which is the sequence of their commits. */

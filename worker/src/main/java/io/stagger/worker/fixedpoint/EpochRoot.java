@@ -73,7 +73,6 @@ final class EpochRoot {
   /** The snapshot that this worker has yet to commit. Later epochs may run meanwhile. */
   private @Nullable Round snapshot;
 
-  private boolean hasUnconfirmedSnapshot;
   private long improvementNanos;
 
   EpochRoot(
@@ -104,14 +103,9 @@ final class EpochRoot {
     improvementNanos = loop.nanoTime();
     if (epoch.getSnapshot() != Epoch.Snapshot.NONE) {
       timer.onSnapshotStarted();
-      hasUnconfirmedSnapshot = true;
+      planner.setHasUnconfirmedSnapshot(true);
       snapshot = round;
     } else if (epoch.getIsRecovery()) {
-      // Only the snapshot's root knows whether it has committed.
-      if (hasUnconfirmedSnapshot) {
-        timer.onSnapshotAbandoned();
-      }
-      hasUnconfirmedSnapshot = false;
       snapshot = null;
     }
   }
@@ -292,7 +286,9 @@ final class EpochRoot {
               }
             });
           } else if (kind == CommitKind.COMMIT_KIND_CHECKPOINT) {
-            hasUnconfirmedSnapshot &= !target.equals(snapshot);
+            if (target.equals(snapshot)) {
+              planner.setHasUnconfirmedSnapshot(false);
+            }
             finishCommit(target);
           }
         });

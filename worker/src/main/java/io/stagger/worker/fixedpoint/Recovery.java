@@ -144,7 +144,7 @@ final class Recovery {
   Epoch.Builder planRecovery(BitSet excludedSlots) {
     Epoch.Builder epoch =
         planner
-            .planNextEpoch(Epoch.Content.TOTALS, Epoch.Snapshot.NONE, excludedSlots)
+            .planNextEpoch(Epoch.Content.TOTALS, planner.chooseRecoverySnapshot(), excludedSlots)
             .setIsRecovery(true);
     epoch.getProgressBuilder().clearEstimate().clearMinEstimate().clearFailedBound();
     return epoch;
