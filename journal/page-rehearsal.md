@@ -63,3 +63,6 @@ k-means took 135 s, on older processors (EPYC family 25), where its compute thre
 
 With hashed ids and shuffled lines, nearly every edge crosses the network during the import, which loopback hides. The input of `page-32` then has 70 GiB, more than
 the development machine's disk. Does that graph verify, and how much longer than crawl order does it take? 16 machines give each worker the edges of a worker of `page-32`.
+
+**It verifies, in 3.1 times the time:** 134 s against 43 s, in one run each at c7c2d788, with seed 3 and 4 billion links on 16 machines of 4 cores (EPYC family 25). The iterations are
+alike, at 19 and 17 s. The imports took 113 and 25 s. Two phases that send every edge took 56 s, and the job sent 37 bytes an edge against 6.6.
