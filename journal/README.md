@@ -18,6 +18,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The cost of a fixed-point step](fixed-point-step-cost.md)
 - [What a PageRank round computes](pagerank-sweeps.md)
 - [A unit's tasks, and what they send](unit-sweeps.md)
+- [The cost of a unit's data path](unit-data-path.md)
 
 ## Graph import
 

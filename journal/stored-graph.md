@@ -20,7 +20,7 @@ Figures marked *measured* are thread CPU time on one core of a heavily loaded Xe
 | Far rows into the own unit | They exist: 1.5% of the edges at page level. The runtime delivers them like rows into another unit of the same worker, so they need no third kernel. |
 | Weights | float64, in edge order. `GraphBlock.replaceWeights` gives a job its transformed copy. |
 | Hubs | In-links stay with their sources: a page with 500 million of them is one far row in each unit. Out-edges share a unit, so the 1 GiB block allows about 170 million, or 75 million with weights. |
-| Out-degrees | Stored, 0.16 bytes an edge. Opening a block checks them against the edges. |
+| Out-degrees | Stored, 0.16 bytes an edge. Opening a block checks their count and their sum of sources against the edges. |
 | Ids | The last section of the same block, which no sweep touches. So export finds them at either holder, and the block count does not double. |
 | Index maps | Only each unit's sorted far targets are stored. All maps are derived from them, once for each grid. |
 | Metadata | Each unit's vertex count, the edge count and three flags: 48 kB at page level. The manifest adds about 1 MB, and its block lengths estimate the work. |

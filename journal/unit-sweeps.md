@@ -5,7 +5,7 @@
 The eager runtime needs a unit that any holder can continue from its vertex state, on a mapped block, with 512 million edges a worker.
 It also needs a treatment of slow modes without lockstep. Anderson mixing and the gathered solve both needed every worker in every step.
 
-`io.stagger.worker.fixedpoint.unit` has the code. *Model* figures come from one process that runs those classes for 12 workers of 16 units in virtual time,
+`io.stagger.worker.fixedpoint.unit` has the code, and [a later entry](unit-data-path.md) revises its positions, encodings and costs. *Model* figures come from one process that runs those classes for 12 workers of 16 units in virtual time,
 to a certified 1e-6. Links are drained every half step, and a frame takes 0.06 steps. The counts are deterministic. `web` has 20 million edges in crawl order.
 Times are thread CPU time on a 2.1 GHz Xeon under a load of 25 to 55 on 32 cores, where equal work varied by 50%, so only neighboring figures compare.
 
