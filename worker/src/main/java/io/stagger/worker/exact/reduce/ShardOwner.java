@@ -1,6 +1,7 @@
 package io.stagger.worker.exact.reduce;
 
 import io.stagger.api.exact.ModelStatus.Phase;
+import io.stagger.api.exact.ParallelLoop;
 import io.stagger.api.exact.RowTable;
 import io.stagger.worker.exact.state.RoundState;
 import io.stagger.worker.exact.state.RowCodec;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * sums are absolute, the total that they change. It waits until this worker has both.
  */
 final class ShardOwner<M> {
+  /** Fewer bytes are decoded sooner than another thread starts. */
+  private static final int MIN_PARALLEL_BYTES = 1 << 20;
+
   private record Request(
       ReduceId id, int role, List<ByteBuffer> encodings, Consumer<ByteBuffer> onUpdate) {}
 
@@ -93,7 +97,11 @@ final class ShardOwner<M> {
       List<ByteBuffer> encodings, ByteBuffer previousTotal, RoundState<M> roundState) {
     RowTable total = new RowTable();
     RowCodec.addEncodings(List.of(previousTotal), total);
-    RowCodec.addEncodings(encodings, total);
+    long byteCount = encodings.stream().mapToLong(ByteBuffer::remaining).sum();
+    ParallelLoop decodingLoop = byteCount < MIN_PARALLEL_BYTES ? ParallelLoop.SEQUENTIAL : loop;
+    decodingLoop.forEachIndex(
+        encodings.size(),
+        index -> RowCodec.addEncodings(encodings.subList(index, index + 1), total));
     // Whether a row of zeros is present would otherwise depend on failovers and restarts.
     total.removeZeroRows();
     return new Outcome(

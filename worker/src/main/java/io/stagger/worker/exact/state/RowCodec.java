@@ -70,22 +70,21 @@ public final class RowCodec {
     return Math.toIntExact(capacity);
   }
 
-  /** Adds the rows of {@code encodings} to {@code sum}. */
+  /** Adds the rows of {@code encodings} to {@code sum}. Several threads may add at once. */
   public static void addEncodings(List<ByteBuffer> encodings, RowTable sum) {
     for (ByteBuffer encoding : encodings) {
       ByteBuffer input = encoding.slice().order(ByteOrder.LITTLE_ENDIAN);
       for (int position = 0; position < input.limit(); ) {
         long key = input.getLong(position);
         int length = input.getInt(position + Long.BYTES);
-        long[] row = sum.findRow(key);
-        if (row == null) {
-          row = new long[length];
-          sum.putRow(key, row);
-        } else if (row.length != length) {
+        long[] row = sum.getOrCreateRow(key, length);
+        if (row.length != length) {
           throw new IllegalArgumentException(
               "the sums of key %d have the lengths %d and %d".formatted(key, row.length, length));
         }
-        position = addRow(input, position + ROW_HEADER_BYTES, row);
+        synchronized (row) {
+          position = addRow(input, position + ROW_HEADER_BYTES, row);
+        }
       }
     }
   }
