@@ -17,6 +17,11 @@ final class MemoryGuard implements AutoCloseable {
   interface Memory {
     Usage measureUsage();
 
+    /**
+     * Returns the used heap and the native blocks. It is far cheaper than {@link #measureUsage}.
+     */
+    long measureAllocatedBytes();
+
     /** Returns whether {@link #collectGarbage} runs beside the other threads. */
     boolean isCollectorConcurrent();
 
@@ -27,7 +32,7 @@ final class MemoryGuard implements AutoCloseable {
   }
 
   private static final Duration CONCURRENT_CHECK_INTERVAL = Duration.ofMillis(50);
-  private static final Duration PAUSING_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration PAUSING_CHECK_INTERVAL = Duration.ofMillis(250);
 
   /** Leaves room for the allocations that a check and a collection take to notice and undo. */
   private static final double MAX_ANONYMOUS_FRACTION = 0.9;
@@ -47,6 +52,8 @@ final class MemoryGuard implements AutoCloseable {
   private final long limitBytes;
   private final Semaphore releaseRequests = new Semaphore(0);
   private volatile boolean closed;
+
+  private long checkedAllocatedBytes;
 
   /** The minimum since the last collection, which approximates the live size. */
   private long minOldBytes;
@@ -96,6 +103,13 @@ final class MemoryGuard implements AutoCloseable {
    * series of collections.
    */
   void checkMemory(boolean isReleaseRequested) {
+    long allocatedBytes = memory.measureAllocatedBytes();
+    if (!isReleaseRequested
+        && Math.abs(allocatedBytes - checkedAllocatedBytes) < limitBytes / 128) {
+      // A thousand idle workers may share a machine.
+      return;
+    }
+    checkedAllocatedBytes = allocatedBytes;
     Usage usage = memory.measureUsage();
     minOldBytes = Math.min(minOldBytes, usage.oldUsed());
     minAnonymousBytes = Math.min(minAnonymousBytes, usage.anonymous());

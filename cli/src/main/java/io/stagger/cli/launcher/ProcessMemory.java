@@ -28,8 +28,8 @@ final class ProcessMemory implements MemoryGuard.Memory {
   private static final class Beans {
     static final HotSpotDiagnosticMXBean OPTIONS =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    static final List<BufferPoolMXBean> BUFFER_POOLS =
-        ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class);
+    static final BufferPoolMXBean DIRECT_POOL = findBufferPool("direct");
+    static final BufferPoolMXBean MAPPED_POOL = findBufferPool("mapped");
     static final List<MemoryPoolMXBean> OLD_POOLS =
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
@@ -37,6 +37,13 @@ final class ProcessMemory implements MemoryGuard.Memory {
     static final boolean IS_CONCURRENT =
         Boolean.parseBoolean(getOption("UseG1GC"))
             && Boolean.parseBoolean(getOption("ExplicitGCInvokesConcurrent"));
+
+    private static BufferPoolMXBean findBufferPool(String name) {
+      return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+          .filter(pool -> pool.getName().equals(name))
+          .findAny()
+          .orElseThrow();
+    }
 
     static String getOption(String name) {
       return OPTIONS.getVMOption(name).getValue();
@@ -50,7 +57,13 @@ final class ProcessMemory implements MemoryGuard.Memory {
         oldUsages.stream().mapToLong(MemoryUsage::getUsed).sum(),
         oldUsages.stream().mapToLong(MemoryUsage::getCommitted).sum(),
         measureAnonymousBytes(),
-        sumBufferBytes("mapped"));
+        Beans.MAPPED_POOL.getMemoryUsed());
+  }
+
+  @Override
+  public long measureAllocatedBytes() {
+    Runtime runtime = Runtime.getRuntime();
+    return runtime.totalMemory() - runtime.freeMemory() + Beans.DIRECT_POOL.getMemoryUsed();
   }
 
   @Override
@@ -91,14 +104,7 @@ final class ProcessMemory implements MemoryGuard.Memory {
     } catch (IOException _) {
       // The estimate follows.
     }
-    return Runtime.getRuntime().totalMemory() + sumBufferBytes("direct");
-  }
-
-  private static long sumBufferBytes(String poolName) {
-    return Beans.BUFFER_POOLS.stream()
-        .filter(pool -> pool.getName().equals(poolName))
-        .mapToLong(BufferPoolMXBean::getMemoryUsed)
-        .sum();
+    return Runtime.getRuntime().totalMemory() + Beans.DIRECT_POOL.getMemoryUsed();
   }
 
   /** Returns malloc's free pages to the system. Only glibc has this function. */

@@ -20,12 +20,19 @@ class MemoryGuardTest {
     long nativeBytes;
     long mappedBytes;
     int collectionCount;
+    int measurementCount;
 
     @Override
     public MemoryGuard.Usage measureUsage() {
+      measurementCount++;
       committedBytes = Math.max(committedBytes, liveBytes + garbageBytes);
       return new MemoryGuard.Usage(
           liveBytes + garbageBytes, committedBytes, committedBytes + nativeBytes, mappedBytes);
+    }
+
+    @Override
+    public long measureAllocatedBytes() {
+      return liveBytes + garbageBytes + nativeBytes;
     }
 
     @Override
@@ -108,6 +115,16 @@ class MemoryGuardTest {
       guard.checkMemory(false);
     }
     assertThat(memory.collectionCount).isOne();
+  }
+
+  @Test
+  void idleProcessIsMeasuredOnce() {
+    memory.liveBytes = 100 * MIB;
+    for (int index = 0; index < 100; index++) {
+      memory.garbageBytes += 10_000;
+      guard.checkMemory(false);
+    }
+    assertThat(memory.measurementCount).isOne();
   }
 
   @Test
