@@ -87,6 +87,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Slots: workers that join a running stage](slots.md)
 - [Connections before the job](standby-connections.md)
 - [Authenticating and encrypting node links](transport-security.md)
+- [Sockets beside the protocol thread](io-threads.md)
 - [Resident memory of workers](worker-memory.md)
 
 ## Inputs and outputs

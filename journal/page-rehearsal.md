@@ -51,6 +51,18 @@ Mean core-seconds of a machine in the first night:
 
 The machines default to BBR, whose pacing may slow the engine's bursts. Loopback cannot show that. Do CUBIC or Reno deliver a burst sooner, with and without CPU load? Four machines suffice.
 
+Plain sockets between four machines of 4 cores, one run of 90 s. Under load, four busy processes ran on each. The figures are medians and ranges of the machines' own medians.
+
+| | BBR | CUBIC | Reno |
+|---|---|---|---|
+| Idle: 1 MiB on each of 24 connections, ms | 275 (164-317) | 248 (136-343) | 145 (121-225) |
+| Loaded: the same | 327 (155-683) | 202 (157-313) | 195 (128-455) |
+| Loaded: one burst of 300 KiB, ms | 7.2 (6.4-8.6) | 5.0 (4.6-6.8) | |
+| Loaded: one burst of 4 MiB, ms | 39 (29-48) | 43 (22-50) | |
+| Loaded: one stream, MiB/s | 97 (75-152) | 110 (80-157) | |
+
+**Yes, for small bursts and for many peers at once.** Since 10016ae0 a node replaces BBR on its sockets: by CUBIC where that needs no privilege, and otherwise by Reno. The gain for whole jobs was not timed alone.
+
 ## Second rehearsal
 
 The first run at full size led to changes in the import's scheduling, the exchange of totals, seeding and the sockets, most of them tested only in the simulator.

@@ -47,3 +47,49 @@ The young generation had 512 MiB a thread, to hold a whole import. Two workers o
 | **256** | 11.6 (9.7-13.2) | 5.3 | 1,060 | 7.4 (4.5-8.2) | 4.7 | 964 |
 
 PageRank's differences are within the noise. These runs had the raised C2 thresholds that `process-launch.md` rejects for such workers.
+
+## G1, and a heap that follows its live data
+
+On 32 machines the parallel collector took 133 of a machine's 1,074 core-seconds in PageRank. Most of the allocated bytes are arrays of megabytes that live for a second or more.
+It copied each once or twice, touched new pages inside its pauses, and grew to 13.4 GiB before it collected the old generation. That evicted the mapped edges.
+Heap, native blocks and the JVM together also exceeded `--worker-memory` by up to 1.1 GiB.
+
+PageRank on 500 million edges, with two workers of 2 threads and 6 GiB on four cores of a busy Xeon. All runs verified. Memory is the largest anonymous resident size.
+
+| Step | Job s | Pauses of a worker, s | MiB |
+|---|--:|--:|--:|
+| Parallel collector, with Flight Recorder (62eb9891) | 98 | 14.4-14.9 | 6,358 |
+| G1 with regions of 1 MiB alone, likewise | 86 | 1.3-1.7 | 6,485 |
+| `MemoryGuard` also starts concurrent collections (f72702dd) | 101 | 2.7-2.8 | 2,816 |
+| At 4057ca10, three alternating runs: the parallel collector, under the same guard | 59.6, 57.3, 50.2 | 8.5-9.3 | 4,530-4,707 |
+| G1 | 54.0, 55.9, 44.6 | 0.7-1.3 | 1,910-2,035 |
+
+The first three rows are single runs whose times follow the machine's load; the third had 23% more CPU time in the compute threads, for which I found no cause.
+The last two include other changes to the import. On 250 machines the collector then took at most 6% of the cores in any interval, and 5 GB stayed available.
+
+G1 does not copy an array of half a region or more. But it grows the heap for such arrays rather than collect, so the guard starts a collection when the old generation is 80% full and has grown.
+Near the limit it also lowers `MaxHeapFreeRatio` for one collection, and trims malloc's pool. It replaces the warm-up's own trimming thread.
+
+| Tried or considered | Outcome |
+|---|---|
+| G1 for one-thread workers | Two alternating runs on four workers: 55 and 67 s against the serial collector's 54 and 53 s, with 1.0-1.2 GiB against 1.9-2.1. They keep the serial collector. |
+| `GCTimeRatio=2`, to stop growth after slow pauses | G1 scales that threshold down in a small heap, and the warm-up grew it from 1.5 to 4.4 GiB. `G1ExpandByPercentOfAvailable=0` replaced it. |
+| ZGC | Not tried. Its heap is shared memory, which gets no transparent huge pages by default. |
+| A fixed split between `-Xmx` and native memory | Not built. It would be a hard limit, but graphs need nearly all memory as heap and points half of it as native blocks. |
+| A full check every 200 ms | 5 ms of CPU time a second in an idle small worker, as much as its event loop. A check now ends early unless the allocated bytes have changed. |
+
+### The limit
+
+| k-means, 2 threads | `--worker-memory` MiB | Before | After |
+|---|--:|--:|--:|
+| k = 65,536 x 768, 200,000 points on two workers, 8 rounds | 4,096 | About 5 GB, with mapped blocks | 3,728 |
+| k = 6,000 x 256, 520,000 points on two workers | 768 | 779 | 691-704 in three runs |
+
+The second row first became worse, at 849 MiB: live data alone was 94% of the limit, because the k-means caches left only a fifth of the heap. They now leave 320 MiB, or two fifths of a smaller heap.
+`ResidentMemoryTest` has that workload. Its first workload stayed within the limit on the old code too, and was replaced.
+
+### What stands in the way
+
+- The guard reacts, so it is no hard limit. It cannot free live data, and leaves a tenth of the memory for what is allocated during a check and a collection.
+- Workers below 560 MiB keep their whole heap limit, since their jobs need it. One of 400 MiB reached 407 MiB before the change to the caches, and was not measured after it.
+- `--local` still uses the parallel collector. G1 was not measured there.
