@@ -102,7 +102,7 @@ final class Balancer {
   }
 
   private double getSlowdown() {
-    return isSlow() ? meter.getSlowdown() : 1;
+    return followsSpeed ? meter.getSignificantSlowdown() : 1;
   }
 
   /** Returns the time for {@code cost} on this worker, in block bytes for one normal thread. */
@@ -182,6 +182,7 @@ final class Balancer {
         double peerCycle =
             peer.getCycle()
                 + (double) addedCost
+                    * Math.max(1, peer.getSlowdown())
                     / grid.getPlacement().getWorker(unit.otherHolder).getThreadCount();
         if (peerCycle < minPeerCycle) {
           minPeerCycle = peerCycle;

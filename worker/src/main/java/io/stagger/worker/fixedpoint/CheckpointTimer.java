@@ -1,6 +1,7 @@
 package io.stagger.worker.fixedpoint;
 
 import io.stagger.api.JobParameters;
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.fixedpoint.unit.ExchangeMode;
 import io.stagger.worker.stage.TuningSwitches;
@@ -20,6 +21,9 @@ final class CheckpointTimer {
   /** A linear job's global round costs about three steps, so checkpoints add at most a tenth. */
   private static final int DEFAULT_MIN_INTERVAL_STEPS = 32;
 
+  /** Rounds can stall, so time alone suffices after this many times as many estimated steps. */
+  private static final int STALL_FACTOR = 4;
+
   private final EventLoop loop;
   private final LongSupplier stepNanos;
   private final long minIntervalNanos;
@@ -27,13 +31,14 @@ final class CheckpointTimer {
   private final int halvingCount;
   private final long startNanos;
   private long snapshotNanos;
+  private long snapshotRound;
 
   /** An explicit interval holds whatever the checkpoints cost. */
   CheckpointTimer(
       EventLoop loop,
       JobParameters switches,
       ExchangeMode mode,
-      int earlierAttemptCount,
+      StageAssignment assignment,
       LongSupplier stepNanos) {
     this.loop = loop;
     this.stepNanos = stepNanos;
@@ -43,19 +48,24 @@ final class CheckpointTimer {
                 switches, INTERVAL_SWITCH, DEFAULT_MIN_INTERVAL_MILLIS, 0, Integer.MAX_VALUE));
     boolean isExplicit = switches.getInt(INTERVAL_SWITCH, -1) >= 0;
     minIntervalSteps = !isExplicit && mode == ExchangeMode.CHANGES ? DEFAULT_MIN_INTERVAL_STEPS : 0;
-    halvingCount = Math.min(earlierAttemptCount, Long.SIZE - 1);
+    halvingCount = Math.min(assignment.getEarlierAttemptCount(), Long.SIZE - 1);
     startNanos = loop.nanoTime();
     snapshotNanos = startNanos;
+    snapshotRound = assignment.getCheckpoint().getSummary().getRounds();
   }
 
-  boolean isDue() {
-    long intervalNanos = Math.max(minIntervalNanos, minIntervalSteps * stepNanos.getAsLong());
+  boolean isDue(long round) {
     long delayNanos =
-        Math.clamp(snapshotNanos - startNanos, intervalNanos >> halvingCount, intervalNanos);
-    return loop.nanoTime() - snapshotNanos >= delayNanos;
+        Math.clamp(snapshotNanos - startNanos, minIntervalNanos >> halvingCount, minIntervalNanos);
+    long stepCount = (long) minIntervalSteps >> halvingCount;
+    long ageNanos = loop.nanoTime() - snapshotNanos;
+    return ageNanos >= delayNanos
+        && (round - snapshotRound >= stepCount
+            || ageNanos >= STALL_FACTOR * stepCount * stepNanos.getAsLong());
   }
 
-  void onSnapshotStarted() {
+  void onSnapshotStarted(long round) {
+    snapshotRound = round;
     snapshotNanos = loop.nanoTime();
   }
 }

@@ -111,12 +111,7 @@ final class Driver
     planner = new EpochPlanner(grid, job, links, board, exchange);
     recovery = new Recovery(grid, detector, links, board, planner, reassigns, this::startEpoch);
     CheckpointTimer timer =
-        new CheckpointTimer(
-            loop,
-            switches,
-            job.getMode(),
-            assignment.getEarlierAttemptCount(),
-            this::estimateStepNanos);
+        new CheckpointTimer(loop, switches, job.getMode(), assignment, this::estimateStepNanos);
     root =
         new EpochRoot(context, grid, job, executor, tree, board, planner, timer, this::startEpoch);
     EagerTasks tasks =

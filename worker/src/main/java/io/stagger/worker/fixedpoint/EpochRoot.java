@@ -102,7 +102,7 @@ final class EpochRoot {
     round = isRoot ? new Round(epoch, loop.nanoTime()) : null;
     improvementNanos = loop.nanoTime();
     if (epoch.getSnapshot() != Epoch.Snapshot.NONE) {
-      timer.onSnapshotStarted();
+      timer.onSnapshotStarted(epoch.getProgress().getRounds());
       planner.setHasUnconfirmedSnapshot(true);
       snapshot = round;
     } else if (epoch.getIsRecovery()) {
@@ -301,7 +301,7 @@ final class EpochRoot {
   }
 
   private boolean isCheckpointDue() {
-    return snapshot == null && (timer.isDue() || needsHandover());
+    return snapshot == null && (timer.isDue(planner.countRounds()) || needsHandover());
   }
 
   /** Starts the epoch that follows a BARRIER or EXACT one, once all its reports have arrived. */

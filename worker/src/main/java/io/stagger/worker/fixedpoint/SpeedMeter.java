@@ -20,6 +20,14 @@ final class SpeedMeter {
 
   private static final double RECOVERY_THRESHOLD = 1.3;
 
+  /** A smaller slowdown is noise. */
+  private static final double MIN_SIGNIFICANT_SLOWDOWN = 1.15;
+
+  /** A lasting slowdown counts from here, once dense tasks have lost a step and this long. */
+  private static final double LASTING_THRESHOLD = 1.35;
+
+  private static final double MIN_LASTING_LOST_NANOS = 0.5e9;
+
   /** Moving units away and back costs about this much, so a shorter slowdown is awaited. */
   private static final double MIN_LOST_STEPS = 0.5;
 
@@ -59,6 +67,9 @@ final class SpeedMeter {
 
   /** The thread time that this worker has lost since it last had the normal speed. */
   private double lostNanos;
+
+  /** As {@link #lostNanos}, for every significant slowdown of dense tasks. */
+  private double lastingLostNanos;
 
   private double minLostSteps;
   private double slowNanos;
@@ -105,12 +116,19 @@ final class SpeedMeter {
     expectedNanos = decay * expectedNanos + expected;
     measuredNanos += nanos / threadCount;
     lostNanos = isSlow ? 0 : Math.max(0, lostNanos + nanos - RECOVERY_THRESHOLD * expected);
+    if (taskClass == DENSE_CLASS) {
+      lastingLostNanos =
+          isSlow ? 0 : Math.max(0, lastingLostNanos + nanos - MIN_SIGNIFICANT_SLOWDOWN * expected);
+    }
     if (++sampleCount == 1 || measuredNanos < MIN_WINDOW_NANOS) {
       return;
     }
     slowdown = actualNanos / expectedNanos;
     if (!isSlow) {
-      isSlow = slowdown > SLOW_THRESHOLD && lostNanos > minLostSteps * stepNanos;
+      boolean isLasting =
+          slowdown > LASTING_THRESHOLD
+              && lastingLostNanos > Math.max(stepNanos, MIN_LASTING_LOST_NANOS * threadCount);
+      isSlow = isLasting || (slowdown > SLOW_THRESHOLD && lostNanos > minLostSteps * stepNanos);
       slowNanos = 0;
       return;
     }
@@ -150,6 +168,11 @@ final class SpeedMeter {
 
   double getSlowdown() {
     return slowdown;
+  }
+
+  /** Returns the slowdown, or 1 if it is within the noise. */
+  double getSignificantSlowdown() {
+    return slowdown > MIN_SIGNIFICANT_SLOWDOWN ? slowdown : 1;
   }
 
   boolean isSlow() {

@@ -234,6 +234,21 @@ class HandoverTest {
     }
   }
 
+  /** Its units would otherwise get the fewest tasks, and so decide when the job ends. */
+  @Test
+  void slightlySlowWorkerGivesUnitsAwayInLongJob() {
+    FixedPointFixture fixture = createFixture(1, generateGraph(1), WORKER_COUNT);
+    fixture.nanosPerWork = 0;
+    fixture.harness.setTaskDuration(name -> Duration.ofMillis(name.equals("sweep") ? 100 : 1));
+    fixture.harness.getProcess(SLOW_WORKER).setSlowdown(1.6);
+    fixture.startAttempt();
+
+    fixture.awaitCertifiedRanks();
+
+    assertThat(fixture.slowWorkers).containsExactly(SLOW_WORKER);
+    assertThat(fixture.countUnits(SLOW_WORKER)).isBetween(4L, 6L);
+  }
+
   @Test
   void movesNoPartitionToWorkerWithoutMemoryForIt() {
     FixedPointFixture fixture = createFixtureWithFullMemory();
