@@ -230,16 +230,16 @@ class RecomputeScenarioTest extends ShortageScenario {
   }
 
   @Test
-  void aRecomputedResultMeetsTheFirstBoundHoweverLowItIs() {
+  void aRecomputedResultMeetsTheFirstBoundHoweverLowItIs(@TempDir Path directory) {
     startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
     String jobId = submitJob(workload.createSpec().putParameters("tolerance", "5e-11"));
     double errorBound = awaitEnd(jobId).getSummary().getMetricsOrThrow("errorBound");
     stopHolders(getRecord(jobId).getLastRound(), jobId, true);
 
-    submitJob(
-        JobSpec.newBuilder()
-            .setExport(ExportSpec.newBuilder().setSourceJobId(jobId).setLocation("/unused")));
-    runUntil(() -> !findRecomputation().isEmpty());
+    try (StagedOutput staged = StagedOutput.create(directory.resolve("output").toString(), false)) {
+      submitExport(jobId, staged.getStagingLocation());
+      runUntil(() -> !findRecomputation().isEmpty());
+    }
 
     assertThat(findRecomputation().getFirst().getSpec().getParametersMap())
         .containsEntry("tolerance", Double.toString(errorBound));

@@ -186,7 +186,14 @@ final class AttemptScheduler {
     JobRecord job = stage.job();
     Failure expired = deferredFailures.findExpiredFailure(job.getId());
     if (expired != null) {
-      aborter.failJob(job, expired);
+      // A refused recomputation would keep a job waiting even after its data is lost for good.
+      boolean isRecomputing =
+          job.getEarlierStagesCount() > 0 || !job.getRecomputedJobId().isEmpty();
+      aborter.failJob(
+          job,
+          isRecomputing
+              ? expired.toBuilder().setKind(FailureKind.FAILURE_KIND_INVALID_INPUT).build()
+              : expired);
       return false;
     }
     if (!outOfMemory.tryDeferHalts(stage, workers)) {

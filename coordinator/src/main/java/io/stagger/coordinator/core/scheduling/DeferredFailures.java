@@ -5,12 +5,12 @@ import static java.util.stream.Collectors.groupingBy;
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +25,12 @@ public final class DeferredFailures {
   /** Covers a long pause or a reboot, counted from when the host's last worker went down. */
   private static final Duration HOST_TIMEOUT = Duration.ofMinutes(2);
 
-  /** Without {@code absentHosts}, the job waits only for workers that are not yet down. */
-  private record Deferred(Failure failure, List<String> absentHosts) {}
+  /**
+   * Without {@code absentHosts}, the job waits only for workers that are not yet down.
+   *
+   * @param isOfRepeatedStage whether the failure ends with the recomputation of the job's stage
+   */
+  private record Deferred(Failure failure, List<String> absentHosts, boolean isOfRepeatedStage) {}
 
   private final WorkerTable workers;
   private final WorkerSessions sessions;
@@ -53,7 +57,9 @@ public final class DeferredFailures {
       deferredByJob.put(
           stage.job().getId(),
           new Deferred(
-              failure, needsAllHosts ? stage.getAssignment().getAbsentHostsList() : List.of()));
+              failure,
+              needsAllHosts ? stage.getAssignment().getAbsentHostsList() : List.of(),
+              stage.job().getEarlierStagesCount() > 0));
     }
     return isDeferred;
   }
@@ -89,8 +95,14 @@ public final class DeferredFailures {
     return deferredByJob.containsKey(jobId);
   }
 
-  void retainJobs(Collection<String> jobIds) {
-    deferredByJob.keySet().retainAll(jobIds);
+  void retainJobs(List<JobRecord> activeJobs) {
+    deferredByJob.keySet().retainAll(activeJobs.stream().map(JobRecord::getId).toList());
+    for (JobRecord job : activeJobs) {
+      Deferred deferred = deferredByJob.get(job.getId());
+      if (deferred != null && deferred.isOfRepeatedStage() && job.getEarlierStagesCount() == 0) {
+        deferredByJob.remove(job.getId());
+      }
+    }
   }
 
   /** Any one host that returns or is removed may change the outcome. */

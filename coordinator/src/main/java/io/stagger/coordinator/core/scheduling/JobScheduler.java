@@ -71,7 +71,7 @@ public final class JobScheduler {
     enoughDomainsNanosByJob.keySet().retainAll(activeIds);
     deadlines.retainJobs(activeIds);
     aborter.retainJobs(activeIds);
-    deferredFailures.retainJobs(activeIds);
+    deferredFailures.retainJobs(activeJobs);
     confirmer.retainJobs(activeIds);
     admission.retainJobs(activeIds);
     attempts.beginReconciliation(activeJobs);
