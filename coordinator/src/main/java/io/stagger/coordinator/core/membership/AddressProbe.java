@@ -1,13 +1,14 @@
 package io.stagger.coordinator.core.membership;
 
 import io.stagger.coordinator.core.term.Term;
-import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -26,6 +27,7 @@ public final class AddressProbe {
   private final BooleanSupplier isStopped;
   private final Set<Long> recentIncarnations = new HashSet<>();
   private final Set<Long> loggedIncarnations = new HashSet<>();
+  private final Map<String, WorkerInfo> lastJoinsByHost = new HashMap<>();
 
   public AddressProbe(Term term, WorkerSessions sessions, BooleanSupplier isStopped) {
     this.term = term;
@@ -62,12 +64,30 @@ public final class AddressProbe {
 
   /** A new disk may be that of a new machine, while the other workers of the old one still run. */
   private void probeReplacedMachine(WorkerInfo worker) {
-    WorkerTable workers = term.getState().getWorkers();
-    WorkerRecord previous = workers.findWorker(worker.getNodeId());
+    WorkerRecord previous = term.getState().getWorkers().findWorker(worker.getNodeId());
     if (previous != null && previous.getInfo().getDiskId() == worker.getDiskId()) {
       return;
     }
-    for (WorkerRecord other : workers.listWorkers()) {
+    // Probing after each of N joins on one host would take N * N / 2 handshakes. So only the first
+    // and the last join of a burst cause probes.
+    boolean isFirstJoin = lastJoinsByHost.put(worker.getHost(), worker) == null;
+    if (isFirstJoin) {
+      probeOtherWorkers(worker);
+    }
+    term.getLoop()
+        .schedule(
+            RETRY_DELAY,
+            () -> {
+              if (lastJoinsByHost.remove(worker.getHost(), worker)
+                  && !isFirstJoin
+                  && !isStopped.getAsBoolean()) {
+                probeOtherWorkers(worker);
+              }
+            });
+  }
+
+  private void probeOtherWorkers(WorkerInfo worker) {
+    for (WorkerRecord other : term.getState().getWorkers().listWorkers()) {
       WorkerInfo info = other.getInfo();
       if (other.getUp()
           && info.getHost().equals(worker.getHost())
