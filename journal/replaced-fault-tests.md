@@ -10,7 +10,7 @@ These are marked as expected to fail. Each costs only time.
 |---|---|---|
 | The four `…CostlyRebuilds` tests of `ExactRoundStageTest` and `ExactRoundRecoveryTest` | They lost their marker because their job sent its cache, so a move cost 4 ms instead of 40 ms. That workload is now `…WithSentCaches`. | A job that rebuilds regains 29 slices (limit: over 50) and 7 (45 to 60), keeps 27 away (under 8), and takes 2.64 s (2.60 s). |
 | `HandoverTest.jobInThreeGroupsTakesTwoThirdsOfAcceleratedBarrierTimeAtDefaultTolerance` | See the next section. | 946 ms (899 ms) |
-| The two `…InProportionToItsSpeed` tests of `UnevenImportTest` | Two tests gave a worker at a third of the speed 4 to 8 of 60 units. Their successor limits only the time, to 1.5 times. | It builds 3 and 0 units. The upper limit holds. |
+| The two `…InProportionToItsSpeed` tests of `UnevenImportTest` | Two tests gave a worker at a third of the speed 4 to 8 of 60 units. Their successor limits only the time, to 1.5 times. | It built 3 and 0 units, [until it planned missed phases in one task](import-locality.md#a-slow-worker-built-no-unit). Both pass. |
 
 ## HandoverTest's limits moved with its baseline
 

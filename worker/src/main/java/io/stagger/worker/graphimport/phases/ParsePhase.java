@@ -29,7 +29,10 @@ final class ParsePhase implements Phase {
   /** Pages of the ids of a warm start. */
   static final int HINT_PAGES = 1;
 
-  /** The smallest and the largest source of each page of {@link #PAGES}. */
+  /**
+   * The smallest and the largest source of each page of {@link #PAGES}. With a {@link SegmentMap} no
+   * phase reads it, so a leaving worker's outputs of this phase are copied for {@link BuildPhase}.
+   */
   static final int BOUNDS = 2;
 
   /** The pages of {@link UniformRouter}, in the partitions of its ranges. */

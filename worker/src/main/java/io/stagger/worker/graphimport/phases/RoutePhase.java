@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 
 /**
  * Writes the rows of one segment to the partitions of their sources' ranges, on the worker that
- * parsed them. A page whose sources are in one range, as most are in a sorted input, is only
+ * parsed them. A page whose sources are in one range, as most are with sorted string ids, is only
  * copied.
  */
 final class RoutePhase implements Phase {

@@ -1,0 +1,39 @@
+# Keeping an import's bytes where they are
+
+## Problem
+
+The import's scheduler was tuned on loopback and in a simulator without a cost for bytes. On separate machines a link carries 70 to 150 MB/s, while four threads consume 350 MB/s of pages.
+The first import of 128 billion edges on 250 machines took 107 s under `rotating`, with 15 s of computing. It had [the dense pages](import-dense-ids.md), and the first row of the next table.
+
+| Seconds | Phase | Why it ended late |
+|---|---|---|
+| 0 to 5.5 | Listing | Each machine compared its two copies of the input by checksum, partly from disk. |
+| 5.5 to 15 in the median; 30 | `parse` | Two slow neighbors shared a shard. The slower one had started with the splits that its other neighbor could read. |
+| 31 to 35; 53 | `collect` | Idle workers took all queued tasks of slow ones, which then sent their inputs. |
+| 53 to 69 | `index`, `resolve` | The first all-to-all connections. The scheduler was replaced three times in this import, and about 30 workers began to parse again, without any failure. |
+| 70 to 84; 105 | `build` | As `collect`: about 20 machines sent 3 to 8.7 GB, and the median one 2.0. |
+
+## Decisions
+
+| Cause | Change | Measured |
+|---|---|---|
+| Homes were ranges in slot order, which is unrelated to the shards' machines. On 32 machines, each block was sent twice. | A unit's home is its builder, within equal shares, if most units would otherwise move. The iteration keeps those groups. | Block bytes an edge: 5.3 on 32 machines, and then 3.2 on 250 |
+| A stolen task left its holder, and each transfer was priced as if it were alone. | It runs twice instead, and only as many at once as keep the holder's link busy. | REAL |
+| `index` ran in slot order too, so a range's own requests crossed the network twice. | A task runs beside the task with its index in the previous phase. | |
+| Only an idle thread took a split. | Splits with few readers move as soon as the estimated ends differ. | |
+| A suspicion took half a second at any size. | It takes 4 ms a worker and a sixteenth of the import's age, since it repeats all that a worker has done. | |
+| 62,000 connections opened in one phase. | A worker opens its own once it has parsed its splits. | |
+| One thread computed the checksums. | All do. | The median listing took 2.1 s on 32 machines before, and 4.0 s on 250 after. No gain shows. |
+
+## A slow worker built no unit
+
+Two tests of `UnevenImportTest` were expected to fail: a worker at a third of the speed built 0 and 3 of 60 units, instead of 4 to 8. I suspected the balancer.
+But a worker without tasks gets no results, and then planned each missed phase in a task of its own, for which those tests charge 450 ms. It now plans them in one.
+
+## What stands in the way
+
+- **A worker that slows down after parsing** keeps its whole share. Its pages cost as much to send as to use, so only a neighbor that parses the files again could help. That is not built.
+- **The listing** precedes parsing, although only the commit needs the checksums: up to 4 s.
+- **Each of the four barriers** took 1.1 to 1.8 s from the last task to the next phase's first. The scheduler sends up to 250 kB to each worker itself.
+- **A cancelled fetch** is still answered in full.
+- Starting the iteration before the second copies would hide at most 10 s, on links that the iteration needs too. It was not built.
