@@ -179,7 +179,7 @@ public final class PieceWriter {
     }
   }
 
-  private static int countBytes(long value) {
+  static int countBytes(long value) {
     return (Long.SIZE + 7 - Long.numberOfLeadingZeros(value)) >>> 3;
   }
 
