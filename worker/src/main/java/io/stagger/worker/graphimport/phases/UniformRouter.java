@@ -5,7 +5,6 @@ import static io.stagger.worker.graphimport.pieces.IntegerIdPool.INTEGERS;
 import io.stagger.worker.graphimport.pieces.EdgeRuns;
 import io.stagger.worker.graphimport.pieces.IdRanges;
 import io.stagger.worker.graphimport.pieces.PageCodec;
-import io.stagger.worker.graphimport.pieces.RecordPages;
 import io.stagger.worker.pipeline.TaskContext;
 import java.util.Arrays;
 
@@ -24,7 +23,6 @@ final class UniformRouter {
   private final int rangeCount;
   private final long maxSegmentEdgeCount;
   private final EdgeRuns segment;
-  private final RecordPages records = new RecordPages();
   private int bitCount;
   private int segmentCount;
 
@@ -37,7 +35,7 @@ final class UniformRouter {
 
   /** Divides the ids with {@code bitCount} bits equally. Those with 64 bits are signed. */
   static long[] computeSplitters(int bitCount, int rangeCount) {
-    long firstId = computeFirstId(bitCount);
+    long firstId = bitCount == Long.SIZE ? Long.MIN_VALUE : 0;
     long step = Long.divideUnsigned(-1L >>> (Long.SIZE - bitCount), rangeCount);
     long[] splitters = new long[rangeCount - 1];
     Arrays.setAll(splitters, index -> firstId + step * (index + 1));
@@ -79,24 +77,12 @@ final class UniformRouter {
     if (segment.runCount == 0) {
       return;
     }
-    long[] splitters = computeSplitters(bitCount, rangeCount);
-    int[] rangeByRun =
-        new IdRanges(INTEGERS, splitters).findRanges(segment.sources, segment.runCount);
-    if (segment.weighted) {
-      new PageCodec(INTEGERS)
-          .partitionRuns(segment, rangeByRun, rangeCount, context, ParsePhase.UNIFORM_PAGES);
-    } else {
-      long[] bases = new long[rangeCount];
-      bases[0] = computeFirstId(bitCount);
-      System.arraycopy(splitters, 0, bases, 1, splitters.length);
-      records.partitionEdges(segment, rangeByRun, bases, context, ParsePhase.UNIFORM_PAGES);
-    }
+    IdRanges ranges = new IdRanges(INTEGERS, computeSplitters(bitCount, rangeCount));
+    int[] rangeByRun = ranges.findRanges(segment.sources, segment.runCount);
+    new PageCodec(INTEGERS)
+        .partitionRuns(segment, rangeByRun, rangeCount, context, ParsePhase.UNIFORM_PAGES);
     segment.runCount = 0;
     segmentCount++;
-  }
-
-  private static long computeFirstId(int bitCount) {
-    return bitCount == Long.SIZE ? Long.MIN_VALUE : 0;
   }
 
   /** Returns the width of the ids if their highest bits are evenly distributed, and otherwise 0. */

@@ -256,9 +256,7 @@ public final class PageCodec {
       runs.keys = LongArrays.ensureCapacity(runs.keys, runs.sources.length);
       reader.readLongs(runs.keys, fromRun, toRun);
     }
-    if (header.hasFlag(PageHeader.RECORDS_FLAG)) {
-      RecordPages.readEdges(reader, header.edgeCount(), runs);
-    } else if (header.hasFlag(SINGLE_EDGES_FLAG)) {
+    if (header.hasFlag(SINGLE_EDGES_FLAG)) {
       reader.readDeltas(runs.sources, fromRun, toRun);
       reader.readLongs(runs.targets, fromEdge, toEdge);
       addSourcesToSingleEdges(runs, fromRun, toRun);

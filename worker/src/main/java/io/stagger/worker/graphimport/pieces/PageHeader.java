@@ -15,9 +15,6 @@ public record PageHeader(
 
   static final int SORTED_FLAG = 8;
 
-  /** The page is one of {@link RecordPages}. */
-  static final int RECORDS_FLAG = 16;
-
   public static PageHeader readHeader(Piece page) {
     return readHeader(new PieceReader(page));
   }

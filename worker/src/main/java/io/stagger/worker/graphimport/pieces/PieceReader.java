@@ -132,27 +132,13 @@ public final class PieceReader {
     position += length;
   }
 
-  /** Reads one field of each of the next {@code count} records, without consuming them. */
-  void readField(int offset, int fieldBytes, int recordBytes, long[] values, int from, int count) {
-    ensurePadding((long) recordBytes * count);
-    byte[] input = bytes;
-    long mask = BYTE_MASKS[fieldBytes];
-    for (int index = 0, field = position + offset; index < count; index++, field += recordBytes) {
-      values[from + index] = (long) INT64.get(input, field) & mask;
-    }
-  }
-
-  /** Every value is loaded as eight bytes, which could extend beyond the array. */
-  private void ensurePadding(long maxByteCount) {
-    if (!hasPadding && bytes.length - position < maxByteCount + Long.BYTES) {
+  private void readBlock(long[] values, int from, int count) {
+    if (!hasPadding && bytes.length - position < 9 * count + 2 * Long.BYTES) {
+      // Every value is loaded as eight bytes, which could extend beyond the array.
       bytes = Arrays.copyOfRange(bytes, position, bytes.length + Long.BYTES);
       position = 0;
       hasPadding = true;
     }
-  }
-
-  private void readBlock(long[] values, int from, int count) {
-    ensurePadding(9L * count + Long.BYTES);
     int width = bytes[position++];
     if (width == PieceWriter.VARIABLE_WIDTH) {
       readVariableWidth(values, from, count);

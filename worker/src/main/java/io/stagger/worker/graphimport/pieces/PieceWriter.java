@@ -179,7 +179,7 @@ public final class PieceWriter {
     }
   }
 
-  static int countBytes(long value) {
+  private static int countBytes(long value) {
     return (Long.SIZE + 7 - Long.numberOfLeadingZeros(value)) >>> 3;
   }
 

@@ -19,7 +19,6 @@ class UniformRoutingTest {
   @CsvSource({
     "64, 64, range, plain, false",
     "63, 63, cluster, plain, false",
-    "63, 63, cluster, weighted, false",
     "32, 32, cluster, undirected, false",
     "63, 63, cluster, side-inputs, true",
     "63, 63, range, small-split, true",
@@ -30,15 +29,14 @@ class UniformRoutingTest {
   void storesEachEdgeOnce(
       int firstBitCount, int secondBitCount, String partitioner, String variant, boolean routes) {
     PipelineFixture fixture = new PipelineFixture();
-    fixture.weighted = variant.equals("weighted") || secondBitCount != firstBitCount;
+    fixture.weighted = true;
     fixture.undirected = variant.equals("undirected");
     fixture.checksDeterminism = true;
     fixture.taskMemoryBytes = 1 << 21;
     fixture.tuning.put("partitioner", partitioner);
     List<Row> rows = new ArrayList<>();
     for (int bitCount : List.of(firstBitCount, secondBitCount)) {
-      List<Row> split =
-          createRows(bitCount, 40_000 + rows.size() * 2 / 3, variant, fixture.weighted);
+      List<Row> split = createRows(bitCount, 40_000 + rows.size() * 2 / 3, variant);
       fixture.addRows(SplitKind.EDGES, split, 1);
       rows.addAll(split);
     }
@@ -64,8 +62,7 @@ class UniformRoutingTest {
     assertThat(result.statistics().containsKey(RoutePhase.NAME)).isEqualTo(routes);
   }
 
-  private static List<Row> createRows(
-      int bitCount, int edgeCount, String variant, boolean weighted) {
+  private static List<Row> createRows(int bitCount, int edgeCount, String variant) {
     Random random = new Random(edgeCount);
     List<Row> rows = new ArrayList<>();
     for (int edge = 0; edge < edgeCount; edge++) {
@@ -74,7 +71,7 @@ class UniformRoutingTest {
           variant.equals("skewed-targets")
               ? Integer.toString(edge + edgeCount)
               : formatHash(source / 50 * 50 + random.nextInt(50), bitCount);
-      rows.add(new Row(formatHash(source, bitCount), target, weighted ? edge : 0));
+      rows.add(new Row(formatHash(source, bitCount), target, edge));
     }
     return rows;
   }
