@@ -43,18 +43,22 @@ Replicating the 2.9 bytes of a stored edge costs another 26 ns on the machines' 
 | `index` by offset, and the short answers | Not timed alone. The answers were 0.26 bytes an edge at page level, by arithmetic. |
 | A line that repeats all but the last 7 digits of the previous one is parsed from one word. Text is decompressed in place, and checked for NUL bytes without a branch. | The reader's fastest pass in two alternating runs: 40.5 and 43.0 ns to 35.1 and 31.1 with 10-digit ids. 31.4 and 32.3 to 31.6 and 29.5 with 7 digits. 36.1 and 36.6 to 33.5 and 33.8 with hashed ids. |
 
-COMPARISON
+Together with [the placement](import-locality.md), the import on 32 machines took 35 s instead of 101, in one run each. Workers had also changed to G1.
+
+**Small imports did not gain.** With 50 million edges on four one-core workers, the second import of new JVMs without their start-up caches took 3.38 and 3.33 s, against 2.86 and 3.51 before and 1.81 and 2.21 in 9d369297.
+Those were alternating verified runs at a load of 50 to 70. In a profile of such a job, tasks had 25% of the cores and compilers 27%. Its fourth import took 2.4 s.
 
 ## Wrong guesses and failures
 
 - **Streaming can only save memory.** A weighted vertex with 5.8 million distinct targets, which fitted in a worker of 512 MiB, then exhausted it: arrays that grow by half hold both copies.
   They now get their final size once a quarter of the edges are far.
+- **Hashed edges as records of fixed width** need one scatter instead of two and an encoding. In two alternating runs, `parse` fell from 104 and 116 ns to 95 and 105, and the whole import went from 342 and 371 to 352 and 367. It was removed again: see RECORDS.
 - **My test of a sorted input tested routing.** Its targets drifted away from their sources, so `auto` clustered it, as it had in the earlier test.
 
 ## What stands in the way
 
 - **Hashed ids.** They took 309 ns of tasks in the same harness: `parse` 94 to 103, `sample` 62 to 78, the label phases 42 to 48, `move` 16 to 19, `collect` 37 to 47, and the rest 28 to 39.
   On four one-core workers, tasks had 47% of the cores, the event loop 15%, compilers 17% and collections 5%. Zeroing and copying arrays took 12% of the tasks' time, three scatters 9%, and digits 8%.
-  Reused arrays in `parse` and `sample` are left to try. They cannot give the factor of 2.5.
+  Reused arrays in `sample` and `collect` are left to try. They cannot give the factor of 2.5.
 - **Hashed ids at page level** send 29 bytes an edge: 15 GB a machine, or 100 s at the measured 150 MB/s. They also spill more than those machines' disks hold. That has not run.
 - **The stored unit.** Packing its far sources, offsets and degrees would save 0.46 of 2.9 bytes, or about 2 s. Compressing near edges costs as much as sending them, by estimate.

@@ -18,12 +18,23 @@ The first import of 128 billion edges on 250 machines took 107 s under `rotating
 | Cause | Change | Measured |
 |---|---|---|
 | Homes were ranges in slot order, which is unrelated to the shards' machines. On 32 machines, each block was sent twice. | A unit's home is its builder, within equal shares, if most units would otherwise move. The iteration keeps those groups. | Block bytes an edge: 5.3 on 32 machines, and then 3.2 on 250 |
-| A stolen task left its holder, and each transfer was priced as if it were alone. | It runs twice instead, and only as many at once as keep the holder's link busy. | REAL |
+| A stolen task left its holder, and each transfer was priced as if it were alone. | It runs twice instead, and only as many at once as keep the holder's link busy. | With the next four rows, on 32 machines: 0.23 GB of messages a machine, against 0.82 there and 1.4 on 250. None of the five was timed alone. |
 | `index` ran in slot order too, so a range's own requests crossed the network twice. | A task runs beside the task with its index in the previous phase. | |
 | Only an idle thread took a split. | Splits with few readers move as soon as the estimated ends differ. | |
 | A suspicion took half a second at any size. | It takes 4 ms a worker and a sixteenth of the import's age, since it repeats all that a worker has done. | |
 | 62,000 connections opened in one phase. | A worker opens its own once it has parsed its splits. | |
 | One thread computed the checksums. | All do. | The median listing took 2.1 s on 32 machines before, and 4.0 s on 250 after. No gain shows. |
+
+After these changes, one verified run on 32 machines under `rotating` imported in 35.3 s:
+
+| Phase | Median end | 90% | Last | Its limit |
+|---|--:|--:|--:|---|
+| Listing | 1.1 | 1.7 | 2.2 | Checksums of 3.4 GB |
+| `parse` | 9.0 | 10.9 | 11.7 | 26.5 thread-seconds |
+| `collect` | 13.4 | 14.2 | 15.0 | 6.1 thread-seconds |
+| `index` | 16.5 | 16.7 | 16.7 | An exchange |
+| `resolve` | 17.9 | 18.6 | 19.2 | An exchange |
+| `build` | 25.0 | 29.3 | 32.4 | 1.5 GB to the standbys, which ended at 35.3 |
 
 ## A slow worker built no unit
 
