@@ -60,5 +60,7 @@ Those were alternating verified runs at a load of 50 to 70. In a profile of such
 - **Hashed ids.** They took 309 ns of tasks in the same harness: `parse` 94 to 103, `sample` 62 to 78, the label phases 42 to 48, `move` 16 to 19, `collect` 37 to 47, and the rest 28 to 39.
   On four one-core workers, tasks had 47% of the cores, the event loop 15%, compilers 17% and collections 5%. Zeroing and copying arrays took 12% of the tasks' time, three scatters 9%, and digits 8%.
   Reused arrays in `sample` and `collect` are left to try. They cannot give the factor of 2.5.
-- **Hashed ids at page level** send 29 bytes an edge: 15 GB a machine, or 100 s at the measured 150 MB/s. They also spill more than those machines' disks hold. That has not run.
+- **Hashed ids on a network.** On 16 machines with 4 billion edges, a verified PageRank took 134 s, of which the import had 113, against 43 and 25 s in crawl order: 3.1 times, for a target of 2.
+  The two exchanges of all edges took 29 and 27 s at 73 to 113 MiB/s, and the import sent 37 bytes an edge. Sending only the sampled edges before the clustering, and every edge once after it, would save one of them.
+  The page-level size has not run with hashed ids.
 - **The stored unit.** Packing its far sources, offsets and degrees would save 0.46 of 2.9 bytes, or about 2 s. Compressing near edges costs as much as sending them, by estimate.

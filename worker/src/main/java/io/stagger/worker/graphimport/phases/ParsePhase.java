@@ -30,8 +30,9 @@ final class ParsePhase implements Phase {
   static final int HINT_PAGES = 1;
 
   /**
-   * The smallest and the largest source of each page of {@link #PAGES}. With a {@link SegmentMap} no
-   * phase reads it, so a leaving worker's outputs of this phase are copied for {@link BuildPhase}.
+   * The smallest and the largest source of each page of {@link #PAGES}. With a {@link SegmentMap}
+   * no phase reads it, so a leaving worker's outputs of this phase are copied for {@link
+   * BuildPhase}.
    */
   static final int BOUNDS = 2;
 

@@ -6,8 +6,8 @@
  *
  * <ol>
  *   <li>{@code parse}: encodes each split as pages. Its sample determines the ranges.
- *   <li>{@code route}: assigns the pages to the ranges of their sources, unless they are sorted,
- *       or uniform hashes, for which {@code parse} has done so.
+ *   <li>{@code route}: assigns the pages to the ranges of their sources, unless they are sorted, or
+ *       uniform hashes, for which {@code parse} has done so.
  *   <li>Only without locality in the id order: the phases of {@link
  *       io.stagger.worker.graphimport.ordering}, which move each source to another range.
  *   <li>{@code collect}: numbers a range's ids, and requests each of them from its range.
