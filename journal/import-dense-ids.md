@@ -52,7 +52,7 @@ Those were alternating verified runs at a load of 50 to 70. In a profile of such
 
 - **Streaming can only save memory.** A weighted vertex with 5.8 million distinct targets, which fitted in a worker of 512 MiB, then exhausted it: arrays that grow by half hold both copies.
   They now get their final size once a quarter of the edges are far.
-- **Hashed edges as records of fixed width** need one scatter instead of two and an encoding. In two alternating runs, `parse` fell from 104 and 116 ns to 95 and 105, and the whole import went from 342 and 371 to 352 and 367. It was removed again: see RECORDS.
+- **Hashed edges as records of fixed width** need one scatter instead of two and an encoding. In two alternating runs, `parse` fell from 104 and 116 ns to 95 and 105, and the whole import went from 342 and 371 to 352 and 367. The parent of the commit "Remove the pages of fixed-width records" has it.
 - **My test of a sorted input tested routing.** Its targets drifted away from their sources, so `auto` clustered it, as it had in the earlier test.
 
 ## What stands in the way
