@@ -29,7 +29,7 @@ queue, under a monitor, and passes events to the protocol thread in batches thro
 Of the encrypted profile, the kernel had 34%, BoringSSL 18%, copies to and from the heap 20%, and `memmove` and `memset` 15%. The kernel and the cipher make a roofline of 1.25 ms a MB.
 Pooled native payloads could save at most 1.1 ms a MB. The machines' network takes 9 ms outside the process, so that is a tenth of a byte's cost, and every receiver would have to release its buffers. Not built.
 
-On 250 machines the I/O thread took 2 to 3% of a machine's cores in PageRank's iteration, which the protocol thread no longer carries. The gain for whole jobs was not timed alone.
+On 250 machines the I/O thread took 2 to 5% of a machine's cores in PageRank's iteration, which the protocol thread no longer carries. The gain for whole jobs was not timed alone.
 My guess that this thread limited the night was wrong: before the change it used 16% of a core on 32 machines, and the [collector](worker-memory.md) three times as much.
 
 ## Compression
@@ -65,6 +65,6 @@ Reading a block back through its mapping cost 0.3 ms of a core for each MB. `MAD
 
 ## What stands in the way
 
-- A byte costs 11 ms a MB in all, so four cores move under 400 MB/s. Only the protocols can send less.
+- A byte costs 11 ms a MB in all, so four cores move under 400 MB/s each way. Only the protocols can send less.
 - Heartbeats and directives still wait for the protocol thread: the leader saw 1,057 pauses in that PageRank. One-thread workers send no busy signal.
 - A stage's small messages wait behind its bulk data to the same peer, because a link is ordered.

@@ -73,7 +73,7 @@ Near the limit it also lowers `MaxHeapFreeRatio` for one collection, and trims m
 | Tried or considered | Outcome |
 |---|---|
 | G1 for one-thread workers | Two alternating runs on four workers: 55 and 67 s against the serial collector's 54 and 53 s, with 1.0-1.2 GiB against 1.9-2.1. They keep the serial collector. |
-| `GCTimeRatio=2`, to stop growth after slow pauses | G1 scales that threshold down in a small heap, and the warm-up grew it from 1.5 to 4.4 GiB. `G1ExpandByPercentOfAvailable=0` replaced it. |
+| `GCTimeRatio=2`, to stop growth after slow pauses | G1 scales that threshold down in a small heap, and the warm-up grew it from 1.5 to 4.4 GiB. `G1ExpandByPercentOfAvailable=0` replaced it: 2.6 GiB resident after the warm-up has touched its memory, against 4.5. |
 | ZGC | Not tried. Its heap is shared memory, which gets no transparent huge pages by default. |
 | A fixed split between `-Xmx` and native memory | Not built. It would be a hard limit, but graphs need nearly all memory as heap and points half of it as native blocks. |
 | A full check every 200 ms | 5 ms of CPU time a second in an idle small worker, as much as its event loop. A check now ends early unless the allocated bytes have changed. |
@@ -91,5 +91,5 @@ The second row first became worse, at 849 MiB: live data alone was 94% of the li
 ### What stands in the way
 
 - The guard reacts, so it is no hard limit. It cannot free live data, and leaves a tenth of the memory for what is allocated during a check and a collection.
-- Workers below 560 MiB keep their whole heap limit, since their jobs need it. One of 400 MiB reached 407 MiB before the change to the caches, and was not measured after it.
+- Workers below 560 MiB keep their whole heap limit, since their jobs need it. In single runs of both jobs, workers of 400 MiB reached 385 and 412 MiB, and one of 200 MiB reached 255.
 - `--local` still uses the parallel collector. G1 was not measured there.
