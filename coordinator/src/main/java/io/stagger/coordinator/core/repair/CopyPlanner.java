@@ -2,16 +2,22 @@ package io.stagger.coordinator.core.repair;
 
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.coordinator.metadata.ClusterState;
+import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.storage.BlockClient;
+import io.stagger.transport.grid.SlotTable;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.Heartbeat;
+import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +41,24 @@ public final class CopyPlanner {
   private final Comparator<WorkerInfo> freeSpaceOrder =
       Comparator.comparingLong(this::computeFreeBytes);
 
-  public CopyPlanner(BlockTable blocks, WorkerSessions sessions) {
-    this.blocks = blocks;
+  /** The copies that running iterations probably map, whose deletion would free nothing yet. */
+  private final Set<Copy> homeCopies = new HashSet<>();
+
+  public CopyPlanner(ClusterState state, WorkerSessions sessions) {
+    blocks = state.getBlocks();
     this.sessions = sessions;
+    state.getJobs().listRunningStages().stream()
+        .filter(stage -> stage.getKind() == StageKind.STAGE_KIND_ITERATE)
+        .forEach(this::addHomeCopies);
+  }
+
+  private void addHomeCopies(JobStage stage) {
+    List<BlockRef> unitBlocks = BlockTable.listUnitBlocks(stage.getSource());
+    SlotTable slots = stage.getSlots();
+    int[] homes = stage.getUnitSlots().homes();
+    for (int unit = 0; unit < Math.min(homes.length, unitBlocks.size()); unit++) {
+      homeCopies.add(new Copy(unitBlocks.get(unit).getId(), slots.getWorker(homes[unit])));
+    }
   }
 
   /** Returns the space, by incarnation, that the deletion of all surplus copies would free. */
@@ -173,6 +194,7 @@ public final class CopyPlanner {
         .min(
             Comparator.comparing(this::isUnrecoverable)
                 .thenComparing(holder -> getHeartbeat(holder).getFreeDiskBytes() < 0)
+                .thenComparing(holder -> homeCopies.contains(new Copy(block, holder)))
                 .thenComparing(freeSpaceOrder));
   }
 

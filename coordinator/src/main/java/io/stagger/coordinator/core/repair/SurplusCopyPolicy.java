@@ -82,6 +82,6 @@ public final class SurplusCopyPolicy {
   }
 
   private CopyPlanner createPlanner() {
-    return new CopyPlanner(blocks, sessions);
+    return new CopyPlanner(term.getState(), sessions);
   }
 }

@@ -163,8 +163,7 @@ public final class Admission {
             sessions.listResponsive());
     if (!inputs.equals(surplusInputs)) {
       surplusInputs = inputs;
-      surplusBytesByIncarnation =
-          new CopyPlanner(term.getState().getBlocks(), sessions).sumSurplusBytes();
+      surplusBytesByIncarnation = new CopyPlanner(term.getState(), sessions).sumSurplusBytes();
     }
     return new DiskSpace(sessions, workers, surplusBytesByIncarnation);
   }
