@@ -61,3 +61,20 @@ One run each, at k = 50,000 on Ice Lake with VNNI. The product is 53% of a map t
 | Final thresholds from the start of round 0 | They would spare 63% of its whole products, an estimated 3 s. No cheap way to guess them was found. |
 
 A fused kernel would remove the gathers and the gaps, but Java can neither emit VNNI nor prefetch.
+
+## On separate machines
+
+One run of c7c2d788 on 32 machines took 135 s, against 124 s at 6413e933. The two do not compare: the input differed, and the later hosts were of an older
+generation, on which round 1, which nothing here changes, took 12.3 s instead of 8.1. Late maps took 1.2 s in both, so **the gain of the renewal in wall time is not isolated**.
+`waitFraction` fell from 0.37 to 0.23. The updates' way back took about 0.15 s longer beside the renewal.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| The maps | 66 of 137 s on 250 machines, and 28 s of that in the first three rounds, which bounds hardly prune |
+| The last map of a round | A mean of about 1 s after a median worker's map time, on 250 machines. A slow worker starts up to 1 s late, and the others wait for its grants. |
+| The exchange | About 0.8 s in each round, which a renewal can fill but not shorten |
+| One root replays the seeding | 10.5 core-seconds, which took 7.6 s on a host that withheld 40% of its CPU |
+
+So W5's 10% is not reached.

@@ -84,3 +84,6 @@ That is three rounds for the main job. The root gets 263 MB, and replays them in
 Intervals remain for candidates beyond the memory estimate or 256 MiB. The seeds are unchanged at k = 50,000, and equal those of 9d369297 at k = 21,000.
 
 **The cost.** A small job has one more round for each horizon. If the root itself is slow, which happens in 1% of the jobs, all workers wait for its replay.
+
+On 32 machines, this first took 13.4 s. The root's host withheld 40% of its CPU, so the replay took 7.6 s. Another 4 s were a mistake: idle threads sought the principal axes
+in the first round, and held their slices into the second. That is fixed in 90e92c7a, and the root now decodes on all threads. Neither is measured on separate machines here.
