@@ -53,6 +53,18 @@ All together against 6413e933, in three alternating runs on another seed:
 
 The third step now includes a selection. An eighth of `page-32` verified after 12 rounds and one global round.
 
+## Against the release
+
+On an idle EPYC with 32 cores, 24 one-core workers iterated a stored graph of 600 million hashed edges. Each cluster ran three jobs after its start, and the two builds alternated three times.
+The results were within 2e-7 of each other.
+
+| Iterate seconds | 9d369297 with a barrier | 3a0a237d |
+|---|--:|--:|
+| First job | 9.1 (9.1-10.0) | 13.4 (13.1-13.9) |
+| Third job | 6.84 (6.73-6.92) | 6.29 (6.27-6.61) |
+
+That is 1.09 times as fast, against a target of 2.5, and a first job is still slower. The third jobs took 14 rounds and moved 202 to 256 units without a straggler, at a cut of 0.35.
+
 ## High damping
 
 At a damping of 0.995, the model stalled at a bound of 8e-4, before and after these changes. Three defects followed one another:
