@@ -31,6 +31,7 @@ public final class SimulatedNetwork {
   private long sendNanosPerByte;
   private double lossProbability;
   private double duplicationProbability;
+  private int probeCount;
 
   public SimulatedNetwork(Simulator simulator) {
     this.simulator = simulator;
@@ -62,6 +63,11 @@ public final class SimulatedNetwork {
         .filter(endpoint -> endpoint.peer.host().equals(host))
         .forEach(endpoint -> outboundOnlyEndpoints.put(endpoint.peer, endpoint));
     endpoints.keySet().removeIf(address -> address.host().equals(host));
+  }
+
+  /** Returns the number of calls of {@link Network#probeAddress} by all processes. */
+  public int getProbeCount() {
+    return probeCount;
   }
 
   /** Sets the range of delays. Each message draws its own, so messages overtake each other. */
@@ -144,6 +150,7 @@ public final class SimulatedNetwork {
 
     @Override
     public void probeAddress(Peer target, Consumer<Boolean> onResult) {
+      probeCount++;
       Endpoint endpoint = endpoints.get(new Address(target.host(), target.port()));
       boolean isListening =
           endpoint != null

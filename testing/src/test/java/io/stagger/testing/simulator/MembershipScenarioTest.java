@@ -148,6 +148,27 @@ class MembershipScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void burstOfJoinsOnOneHostTakesFewProbesAndStillDetectsAReplacement() {
+    startCluster(3, 1L << 32);
+    String host = cluster.listWorkers().getFirst().getHost();
+    int initialProbeCount = cluster.getNetwork().getProbeCount();
+    for (int index = 3; index < 33; index++) {
+      cluster.new WorkerSlot(host, index).startIfStopped();
+      simulator.runFor(Duration.ofMillis(500));
+    }
+    cluster.getNetwork().reassignHost(host);
+    cluster.new WorkerSlot(host, 33).startIfStopped();
+    simulator.runFor(Duration.ofMillis(1_500));
+    int burstProbeCount = cluster.getNetwork().getProbeCount() - initialProbeCount;
+    simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(burstProbeCount).isLessThan(3 * 31);
+    assertThat(listSchedulableWorkers())
+        .extracting(WorkerInfo::getNodeId)
+        .containsExactly("worker-1", "worker-2", "worker-33");
+  }
+
+  @Test
   void newWorkerDoesNotJoinWhileItsHostResolvesToAnotherMachine() {
     startCluster(3, 1L << 32);
     String host = cluster.listWorkers().getFirst().getHost();
