@@ -38,10 +38,19 @@ ac3dc45d had the first five changes, apart from the earlier selection. It iterat
 | Saturated workers fell silent, and their groups excluded them | About nine exchanges of totals, of 10 s each | A takeover waits eight steps, and that doubles. |
 | Half a lost step is within the noise of these machines | 155 workers gave units away, while 3 were slowed at a time | Two steps, from 2,048 units |
 
+The last run with these changes, on 32 machines at c7c2d788, iterated for 40 s instead of 165 s. That includes all other changes since 6413e933. Its trace showed two more causes:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Machines below the threshold of 1.8 set the pace | One ran its units 0.28 times a second against a median of 0.55, and had accepted ten more. The job took 19 rounds. | A slowdown above 1.35 counts once it has lost a step, and every offer uses the measured speeds. Large model with workers at 3, 1.75 and 1.5: 22.2 s; 20.6. Without them, no unit moves. |
+| The estimate of a step omits flushes, and is noisy | A checkpoint came in round 15, and cost 4 s | It waits for 32 rounds, or for 128 estimated steps if the rounds stall. |
+
+A recovery now also serves as the checkpoint that it has abandoned, and backups are exact below a tolerance of 5e-7. Neither was timed.
+
 ## What failed
 
 - **Skipping a hop with little input.** Below an eighth of a worker's mean residual, it raised the large model from 17.3 to 19.0 s.
-- **Counting a checkpoint's interval in rounds.** A lost frame leaves a residual in flight and no tasks, and only the checkpoint ends that stall. The interval is now a time.
+- **Counting a checkpoint's interval only in rounds.** A lost frame leaves a residual in flight and no tasks, and only the checkpoint ends that stall. So time alone also starts one.
 - **A hop rate from the bytes of a share.** It overloaded small shares on a slow network and starved them on a fast one.
 - **Always fresh aggregates** saved half a step. They were not kept, because they cost 13 steps at damping 0.95.
 - **Direct routes without a rule for congestion.** A sender that got no regular status never learned that the congestion had ended.
@@ -51,5 +60,7 @@ ac3dc45d had the first five changes, apart from the earlier selection. It iterat
 - **Totals.** On 250 machines an exchange took about 10 s, or five steps, and every loss starts one. A worker that has handed over could drain its remainders and leave without it.
 - **A unit on its standby** sends its own 17,000 sections in each flush. With one worker of 16 slow, the large model takes 16% longer, of which perfect balance explains 4%.
 - **Small shares are bound by messages.** In the small model, they take 1.1 of 2.1 s, and a barrier is as fast. Needless moves add 19%, and two slow workers nearly double the time, because they still relay and receive.
+- **High damping is bound by the latency of a hop.** At 0.995 and 1e-9, the model with 7 cores takes 18 s for 42 rounds and 6,500 hops. Seven workers on four loaded cores, of which one is replaced every 6.5 s,
+  reached about 110 rounds in 120 s and did not converge, before backups were exact. Only a solve of the gathered slow vertices would need fewer hops.
 - **`HandoverTest` in three groups** takes about 970 ms against 899. Each task costs 1 ms there, and the relays' extra delay costs two rounds.
 - **A paused pair of holders, and cut links between two groups,** still stop a job until they return. They need a third holder and a second route.
