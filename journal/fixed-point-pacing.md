@@ -62,5 +62,5 @@ A recovery now also serves as the checkpoint that it has abandoned, and backups 
 - **Small shares are bound by messages.** In the small model, they take 1.1 of 2.1 s, and a barrier is as fast. Needless moves add 19%, and two slow workers nearly double the time, because they still relay and receive.
 - **High damping is bound by the latency of a hop.** At 0.995 and 1e-9, the model with 7 cores takes 18 s for 42 rounds and 6,500 hops. Seven workers on four loaded cores, of which one is replaced every 6.5 s,
   reached about 110 rounds in 120 s and did not converge, before backups were exact. Only a solve of the gathered slow vertices would need fewer hops.
-- **`HandoverTest` in three groups** takes about 970 ms against 899. Each task costs 1 ms there, and the relays' extra delay costs two rounds.
+- **`HandoverTest` in three groups** takes 990 ms against 899, and 896 in one group. Each task costs 1 ms there, and the relays' extra delay costs two rounds.
 - **A paused pair of holders, and cut links between two groups,** still stop a job until they return. They need a third holder and a second route.
