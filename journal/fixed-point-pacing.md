@@ -47,6 +47,11 @@ The last run with these changes, on 32 machines at c7c2d788, iterated for 40 s i
 
 A recovery now also serves as the checkpoint that it has abandoned, and backups are exact below a tolerance of 5e-7. Neither was timed.
 
+## Against the barrier
+
+On four real one-core workers of a loaded machine, with 60 million `web` edges of a new seed, three alternating verified runs iterated for 2.51 s (2.40-5.02) in partial mode, and 2.75 s (2.65-2.77) with a barrier.
+Both took 11 or 12 rounds. The slow run was the first after the warm-up, and the only one that moved units. Stragglers were not timed against this barrier on real workers.
+
 ## What failed
 
 - **Skipping a hop with little input.** Below an eighth of a worker's mean residual, it raised the large model from 17.3 to 19.0 s.
@@ -62,5 +67,6 @@ A recovery now also serves as the checkpoint that it has abandoned, and backups 
 - **Small shares are bound by messages.** In the small model, they take 1.1 of 2.1 s, and a barrier is as fast. Needless moves add 19%, and two slow workers nearly double the time, because they still relay and receive.
 - **High damping is bound by the latency of a hop.** At 0.995 and 1e-9, the model with 7 cores takes 18 s for 42 rounds and 6,500 hops. Seven workers on four loaded cores, of which one is replaced every 6.5 s,
   reached about 110 rounds in 120 s and did not converge, before backups were exact. Only a solve of the gathered slow vertices would need fewer hops.
+- **Needless moves remain on small shares.** On `graph` without stragglers, 202 to 256 moves of 384 units occurred before the rule for lasting slowdowns. Their cause was not traced.
 - **`HandoverTest` in three groups** takes 990 ms against 899, and 896 in one group. Each task costs 1 ms there, and the relays' extra delay costs two rounds.
 - **A paused pair of holders, and cut links between two groups,** still stop a job until they return. They need a third holder and a second route.
