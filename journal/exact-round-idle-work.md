@@ -74,7 +74,7 @@ generation, on which round 1, which nothing here changes, took 12.3 s instead of
 |---|---|
 | The maps | 66 of 137 s on 250 machines, and 28 s of that in the first three rounds, which bounds hardly prune |
 | The last map of a round | A mean of about 1 s after a median worker's map time, on 250 machines. A slow worker starts up to 1 s late, and the others wait for its grants. |
-| The exchange | About 0.8 s in each round, which a renewal can fill but not shorten |
+| The exchange | About 0.9 s in each round, which a renewal can fill but not shorten |
 | One root replays the seeding | 10.5 core-seconds, which took 7.6 s on a host that withheld 40% of its CPU |
 
 So W5's 10% is not reached.
