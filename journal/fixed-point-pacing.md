@@ -50,7 +50,9 @@ A recovery now also serves as the checkpoint that it has abandoned, and backups 
 ## Against the barrier
 
 On four real one-core workers of a loaded machine, with 60 million `web` edges of a new seed, three alternating verified runs iterated for 2.51 s (2.40-5.02) in partial mode, and 2.75 s (2.65-2.77) with a barrier.
-Both took 11 or 12 rounds. The slow run was the first after the warm-up, and the only one that moved units. Stragglers were not timed against this barrier on real workers.
+Both took 11 or 12 rounds. The slow run was the first after the warm-up, and the only one that moved units.
+A second series took 2.55 s (2.19-3.96) and 2.69 s (2.61-3.20). With two of the four workers 3x slow, it took 5.31 s (4.16-5.57) and 7.15 s (6.98-7.62), where perfect balance would take 3.8 s.
+Half of the workers are far more than the targets' 1%, so W1 and W2 remain unmeasured against this barrier.
 
 ## What failed
 
@@ -66,7 +68,7 @@ Both took 11 or 12 rounds. The slow run was the first after the warm-up, and the
 - **A unit on its standby** sends its own 17,000 sections in each flush. With one worker of 16 slow, the large model takes 16% longer, of which perfect balance explains 4%.
 - **Small shares are bound by messages.** In the small model, they take 1.1 of 2.1 s, and a barrier is as fast. Needless moves add 19%, and two slow workers nearly double the time, because they still relay and receive.
 - **High damping is bound by the latency of a hop.** At 0.995 and 1e-9, the model with 7 cores takes 18 s for 42 rounds and 6,500 hops. Seven workers on four loaded cores, of which one is replaced every 6.5 s,
-  reached about 110 rounds in 120 s and did not converge, before backups were exact. Only a solve of the gathered slow vertices would need fewer hops.
+  reached 228 rounds in 140 s and did not converge. Only a solve of the gathered slow vertices would need fewer hops.
 - **Needless moves remain on small shares.** On `graph` without stragglers, 202 to 256 moves of 384 units occurred before the rule for lasting slowdowns. Their cause was not traced.
 - **`HandoverTest` in three groups** takes 990 ms against 899, and 896 in one group. Each task costs 1 ms there, and the relays' extra delay costs two rounds.
 - **A paused pair of holders, and cut links between two groups,** still stop a job until they return. They need a third holder and a second route.
