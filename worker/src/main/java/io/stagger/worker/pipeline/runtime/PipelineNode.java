@@ -190,9 +190,10 @@ public final class PipelineNode implements FailureDetector.Listener {
   @Override
   public void onTick() {
     Duration age = Duration.ofNanos(services.loop.nanoTime() - startNanos);
+    Duration silence = SILENCE_PER_WORKER.multipliedBy(topology.getWorkerCount());
+    // With second copies of the outputs, a suspicion repeats almost nothing.
     services.detector.setQueueDelay(
-        age.dividedBy(AGE_DIVISOR)
-            .plus(SILENCE_PER_WORKER.multipliedBy(topology.getWorkerCount())));
+        usesReplicas ? silence : silence.plus(age.dividedBy(AGE_DIVISOR)));
     // The first phase exchanges nothing, so its end has time for the handshakes.
     if (chain.getStepCount() == 1 && age.compareTo(REQUEST_DELAY) > 0 && queue.isIdle()) {
       fetcher.openConnections();
