@@ -48,3 +48,14 @@ But a worker without tasks gets no results, and then planned each missed phase i
 - **Each of the four barriers** took 1.1 to 1.8 s from the last task to the next phase's first. The scheduler sends up to 250 kB to each worker itself.
 - **A cancelled fetch** is still answered in full.
 - Starting the iteration before the second copies would hide at most 10 s, on links that the iteration needs too. It was not built.
+
+## A death every 5 s
+
+With 60 million hashed edges, seven workers on four cores, and the oldest replaced every 5 s, the import did not end within 90 s in three runs. It had earlier taken 28 to 66 s, and had also timed out under load.
+No earlier commit ran beside these, so a regression is not excluded.
+
+| Run | The machine's load | Reported progress at 90 s |
+|---|--:|--:|
+| Without the JVMs' start-up caches | Up to 230 | 0.39, unchanged for 70 s |
+| With them | 68 at its end | 0.83 |
+| Also without the age in the time before a suspicion, once outputs have copies | 68 at its end | 0.85 |
