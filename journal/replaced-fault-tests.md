@@ -54,3 +54,21 @@ The four cases at the default tolerance also ended before their slowdown after 1
 | `PartitionerTest`, `PartitionLimitsTest`, `IdDictionaryTest` | `OrderingTest`, `TaskSizeTest`, `PiecesTest` and the restored tests have their limits. The import's limit on distinct ids is gone. |
 | `InboxTest`, `VersionCodecTest`, `RoutesTest` | `ExactlyOnceTest`, `SectionCodecTest` and `OutboxTest` test their successors. Exchanged values no longer have a checksum of their own. |
 | `GatheredSystemTest`, the shuffle's `ExchangeTest`, `CancellableReaderTest`, the tests of the mixing history | The mechanisms are gone. A task now closes its own reader, in a try-with-resources statement. |
+
+## Changes after 6413e933
+
+A model that wrote none of them read these in the same way. Every restored case passes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `HandoverTest`: two `…TakesTwoThirdsOfBarrierTimeAtDefaultTolerance` cases | Deleted, because the partial job ends before its slowdown | Restored. They still compare the modes. |
+| `TaskSizeTest.routesASortedInputWithoutMixingIt` | Its integer ids had become strings. | Restored, beside the strings |
+| `ExportStageTest.everyDiskGetsTheCentroids…` | No case had the manifest of an earlier release, without `model_result_count`. | Restored |
+| Two seeding tests of `KMeansTest` | Their count omitted the new round that fetches coordinates. | The limit of 8 covers all rounds again. Seeding takes 3 or 4 rounds instead of 2 or 3, by design, and both counts are asserted. |
+| `RecomputeScenarioTest.aResultThatAClientMayHaveSeenIsNotRecomputed` | The client reads a block. | Accepted. The old case fails, because it asserted that a lease without a read prevents a recomputation. |
+| `RecomputeScenarioTest.aRecomputedResultMeetsTheFirstBound…` | A real output directory | Accepted. The old case passes too. |
+| `ConnectionTest` | A socket channel on the real event loop | Accepted. It fails without the limit on buffers, and with a queued task instead of the timer. |
+| `UnevenImportTest` | Two tests of at most 8 units were deleted. | Accepted. Tests of 4 to 8 units on the same workloads now pass. |
+| `SectionCodecTest`, `LargeIndexTest` | The relative error is 2^-26 instead of 2^-29, and the depth counts repeated targets. | Accepted. Both are the bounds of the new formats, and the certificate includes them. |
+
+`ChurnSimulationTest` checks answers under churn, and hardly bounds the time. Its 40 jobs take 8 to 63 s against a limit of 480 s, and lose 2 to 16 workers. With a slowdown of 300 instead of 60, which also slows the disks, 14 of 20 jobs gave the right answer after 17 to 105 losses. The other six (PageRank seed 7, k-means seeds 2 to 5 and 8) were still running at the limit.

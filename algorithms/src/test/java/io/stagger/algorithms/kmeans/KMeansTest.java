@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
+import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.SequentialRunner;
 import io.stagger.api.points.ExponentRange;
 import io.stagger.api.points.PointDataset;
@@ -36,7 +37,7 @@ class KMeansTest {
     KMeansFixture fixture = KMeansFixture.generate(PointShape.UNSTRUCTURED, 3000, 8);
     fixture.points()[1234][0] = -3.4e38f;
 
-    assertThat(countSamplingRounds(fixture, 500)).isLessThan(8);
+    assertThat(countSeedingRounds(fixture, 500)).isLessThan(8);
     assertThat(drawSeeds(fixture, 50, 1, 500)).isEqualTo(drawSeeds(fixture, 50, 1, 3000));
   }
 
@@ -155,6 +156,9 @@ class KMeansTest {
 
     assertThat(countSamplingRounds(fixture, 3000)).isEqualTo(2);
     assertThat(countSamplingRounds(fixture, 500)).isEqualTo(3);
+    // One more round fetches the coordinates of the accepted candidates.
+    assertThat(countSeedingRounds(fixture, 3000)).isEqualTo(3);
+    assertThat(countSeedingRounds(fixture, 500)).isEqualTo(4);
     assertThat(drawSeeds(fixture, 50, 1, 500)).isEqualTo(drawSeeds(fixture, 50, 1, 3000));
   }
 
@@ -180,6 +184,15 @@ class KMeansTest {
     KMeansFixture fixture = KMeansFixture.generate(PointShape.TOPICS, 5000, 8);
     Arrays.fill(fixture.points()[1234], 1e4f);
     assertThat(Arrays.asList(drawSeeds(fixture, 3, 1, 1000))).contains(fixture.points()[1234]);
+  }
+
+  private static int countSeedingRounds(KMeansFixture fixture, int rowsPerPartition) {
+    var runner = fixture.createRunner(createSeededParameters(50, 0, 1), rowsPerPartition);
+    int roundCount = 0;
+    for (; runner.getStatus().phase() == Phase.INITIALIZATION; roundCount++) {
+      runner.runRound();
+    }
+    return roundCount;
   }
 
   /** Counts the rounds that sample candidates, and the one that fetches the first seed. */

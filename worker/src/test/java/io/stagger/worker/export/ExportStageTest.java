@@ -34,6 +34,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportStageTest {
@@ -136,9 +137,11 @@ class ExportStageTest {
     assertThat(jobFile).content().contains("other");
   }
 
+  /** The manifest of an earlier release has one block of the model, and no count of them. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 13})
-  void everyDiskGetsTheCentroidsAndAcceptsARepeatedExport(int rowCount) throws IOException {
+  @CsvSource({"1, false", "1, true", "13, true"})
+  void everyDiskGetsTheCentroidsAndAcceptsARepeatedExport(int rowCount, boolean hasModelResultCount)
+      throws IOException {
     float[] centroids = new float[2 * rowCount];
     IntStream.range(0, centroids.length).forEach(index -> centroids[index] = index + 1f);
     StageAssignment.Builder assignment =
@@ -148,13 +151,15 @@ class ExportStageTest {
                 .setSourceJobId("job")
                 .putOptions("on-workers", "true")
                 .putOptions("job-json", "{\"id\" : \"job\", \"globalRounds\" : 1}"));
-    for (String name : List.of("initial-centroids", "centroids")) {
+    List<String> names =
+        hasModelResultCount ? List.of("initial-centroids", "centroids") : List.of("centroids");
+    for (String name : names) {
       for (int row = 0; row < rowCount; row++) {
         ResultValues values = ResultValues.of(Arrays.copyOfRange(centroids, 2 * row, 2 * row + 2));
         ResultPart slice = new ResultPart.ArraySlice(name, row, 2, values);
         assignment
             .getSourceBuilder()
-            .setModelResultCount(2 * rowCount)
+            .setModelResultCount(hasModelResultCount ? 2 * rowCount : 0)
             .addEntriesBuilder(row)
             .setRole(ResultCodec.ROLE)
             .setBlock(harness.storeBlock(ResultCodec.encode(List.of(slice)), 0, 1));

@@ -116,6 +116,26 @@ class HandoverTest {
     assertThat(getDuration(fixture)).isLessThan(Duration.ofMillis(3430 * 2 / 3));
   }
 
+  @Test
+  void jobInOneGroupTakesTwoThirdsOfBarrierTimeAtDefaultTolerance() {
+    assertTakesTwoThirdsOfBarrierTime(WORKER_COUNT);
+  }
+
+  @Test
+  void jobInThreeGroupsTakesTwoThirdsOfBarrierTimeAtDefaultTolerance() {
+    assertTakesTwoThirdsOfBarrierTime(3);
+  }
+
+  private static void assertTakesTwoThirdsOfBarrierTime(int groupSize) {
+    FixedPointFixture fixture = createFixture(1, generateGraph(1), groupSize);
+    FixedPointFixture barrier = createFixture(1, generateGraph(1), groupSize);
+
+    runWithSlowWorker(fixture, SyncMode.SYNC_MODE_PARTIAL);
+    runWithSlowWorker(barrier, SyncMode.SYNC_MODE_BARRIER);
+
+    assertThat(getDuration(fixture)).isLessThan(getDuration(barrier).multipliedBy(2).dividedBy(3));
+  }
+
   /** At the default tolerance, a job of either mode can end before a slowdown after one second. */
   @ParameterizedTest
   @CsvSource({"3, 100", "3, 300", "3, 500", "9, 100", "9, 300", "9, 500"})

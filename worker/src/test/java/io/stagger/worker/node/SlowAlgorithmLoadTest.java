@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Worker 0 sends one message to worker 1, whose stage has not started yet. */
+/** Worker {@link #SENDER} sends one message to worker 1, whose stage has not started yet. */
 class SlowAlgorithmLoadTest {
   private static final int HOLDER = 2;
 

@@ -61,6 +61,16 @@ class TaskSizeTest {
     PipelineFixture fixture =
         createFixture(EDGE_COUNT, edge -> new Row(100_000 + edge / 20, 100_000 + edge / 19));
     fixture.textIds = true;
+
+    assertRoutesWithoutMixing(fixture);
+  }
+
+  @Test
+  void routesASortedInputWithoutMixingIt() {
+    assertRoutesWithoutMixing(createFixture(EDGE_COUNT, edge -> new Row(edge / 20, edge / 19)));
+  }
+
+  private static void assertRoutesWithoutMixing(PipelineFixture fixture) {
     fixture.taskMemoryBytes = 1 << 22;
 
     Result result = fixture.importGraph();
