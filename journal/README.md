@@ -85,6 +85,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Security limits that lie outside the promises](security-limits.md)
 - [One runtime, and exact rounds on separate machines](shared-runtime.md)
 - [Slots: workers that join a running stage](slots.md)
+- [A burst of preemptions ends no attempt, and a join rarely does](slot-replacement.md)
+- [A result counts as read when a lease serves a block](first-read.md)
 - [Connections before the job](standby-connections.md)
 - [Authenticating and encrypting node links](transport-security.md)
 - [Sockets beside the protocol thread](io-threads.md)

@@ -66,4 +66,4 @@ With one every 6.5 s and damping 0.995, one attempt commits 456 rounds in 170 s,
 - Lost points are imported whole, although only some partitions are missing.
 - A point import has no grid. Its iteration cannot switch grids until the points are durable.
 - A graph checkpoint is used whole or not at all, so the loss of both copies of one block restarts the iteration.
-- The 0.5 s is a constant. The measured cost of the last switch would be a better threshold.
+- The 0.5 s was a constant, and two vacant slots ended an attempt. [Both have changed](slot-replacement.md).
