@@ -15,6 +15,7 @@ import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.SyncMode;
 import io.stagger.transport.proto.WorkerInfo;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,9 +25,11 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Workers vanish with their disks, one at a time and in a burst, and empty ones join. The churn
@@ -37,7 +40,7 @@ class ChurnSimulationTest {
   private static final Duration NOTICE = Duration.ofSeconds(3);
 
   /** Makes a task of 1 ms take long enough for a job to see many losses. */
-  private static final int SLOWDOWN = 60;
+  private int slowdown = 60;
 
   private final List<WorkerSlot> runningWorkers = new ArrayList<>();
   private Simulator simulator;
@@ -75,6 +78,20 @@ class ChurnSimulationTest {
     attachments = List.of(centroids);
 
     workload.checkFinalResult(runJob(workload.createSpec().putAttachments("init", centroids)));
+  }
+
+  /** A round takes longer than the mean interval between two losses. */
+  @Test
+  @ExpectedToFail(
+      value = "a job is still running at the time limit",
+      withExceptions = AssertionError.class)
+  void kMeansWithLongRoundsCompletes(@TempDir Path directory) throws IOException {
+    for (long seed : new long[] {8, 2, 3, 4, 5}) {
+      ChurnSimulationTest simulation = new ChurnSimulationTest();
+      simulation.slowdown = 300;
+      simulation.kMeansMatchesTheReference(
+          seed, Files.createDirectory(directory.resolve("seed-" + seed)));
+    }
   }
 
   private void startCluster(long seed) {
@@ -185,7 +202,7 @@ class ChurnSimulationTest {
       WorkerSlot worker = cluster.listWorkers().get(startedCount++);
       worker.setEphemeral(true);
       worker.startIfStopped();
-      worker.getProcess().setSlowdown(SLOWDOWN);
+      worker.getProcess().setSlowdown(slowdown);
       runningWorkers.add(worker);
     }
   }
