@@ -343,6 +343,8 @@ class NettyNetworkTest {
       sender.sendMessage(receiver.peer, tag);
       assertThat(receiver.takeMessage().header()).containsExactly(tag);
     }
+    // The messages can use the receiver's new connection, but the report needs the sender's.
+    await().atMost(Duration.ofSeconds(30)).until(() -> !sender.exitedPeers.isEmpty());
     assertThat(sender.exitedPeers).containsExactly(previous);
   }
 
