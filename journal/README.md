@@ -14,6 +14,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Partition groups for fixed-point jobs](fixed-point-groups.md)
 - [Moving partitions without losing rounds](fixed-point-handover.md)
 - [What a move of partitions costs](fixed-point-move-cost.md)
+- [Fewer rounds, and what broke at 250 workers](fixed-point-pacing.md)
 - [Reassignment in fixed-point jobs](fixed-point-reassignment.md)
 - [The cost of a fixed-point step](fixed-point-step-cost.md)
 - [What a PageRank round computes](pagerank-sweeps.md)
@@ -22,6 +23,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Graph import
 
+- [Importing sorted, dense ids without copies](import-dense-ids.md)
+- [Keeping an import's bytes where they are](import-locality.md)
 - [Importing hashed ids with fewer bytes](graph-import-bytes.md)
 - [What a graph import costs](graph-import-cost.md)
 - [Clustering at the owners of the sources](graph-import-redesign.md)
@@ -137,6 +140,9 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Benchmarks, tests and reviews
 
+- [Where the time goes in the page-level night](page-time-table.md)
+- [The page-level night on 32 machines](page-rehearsal.md)
+- [Measuring where the time goes](time-profile.md)
 - [The baseline](baseline.md)
 - [Review of the whole code](code-review.md)
 - [What the fixes since 83cadd4 cost the nightly](cost-of-correctness.md)

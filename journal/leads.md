@@ -280,5 +280,5 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `job result --round latest --output-on-workers` ignores `--round` | Seen; no fix tried |
 | Python's `find_latest_output` returns a recorded PageRank night whose directories were removed, and the job fails | Seen; no fix tried |
 | `--init OUT` during an overwrite of `OUT` can exit with 2 instead of repeating the lookup | Seen; no fix tried |
-| A worker with `--worker-memory 3g` had 3,350 MiB resident during k-means | Seen: [page-workloads](page-workloads.md) |
+| A worker with `--worker-memory 3g` had 3,350 MiB resident during k-means | Fixed for workers of 560 MiB or more: [worker-memory](worker-memory.md) |
 | Generated web graphs need 24 to 26 rounds, and cnr-2000 needs 30. Generated hosts have at most 50,000 pages. | Seen: [lifted-graph](lifted-graph.md) |
