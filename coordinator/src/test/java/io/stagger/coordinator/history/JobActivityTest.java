@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobActivityTest {
   private final List<WorkerRecord> records = new ArrayList<>();
@@ -62,6 +63,17 @@ class JobActivityTest {
     assertThat(listStragglers()).extracting(Straggler::getNodeId).containsExactly("w2");
     assertThat(listStragglers().getFirst().getPausedMillis()).isEqualTo(10_000);
     assertThat(listStragglers().getFirst().getLostMillis()).isEqualTo(5000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a lost worker's report stays", withExceptions = AssertionError.class)
+  void dropsTheWaitReasonOfALostWorker() {
+    startJob(8);
+    reports.get(2).setWaitReason("Cannot read block");
+    runSeconds(2, _ -> new Load(1, 1));
+    records.set(2, records.get(2).toBuilder().setUp(false).build());
+    runSeconds(5, index -> index == 2 ? null : new Load(1, 1));
+    assertThat(activity.getWorkerWaitReason()).doesNotContain("Cannot read block");
   }
 
   @Test
