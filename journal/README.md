@@ -143,6 +143,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Where the time goes in the page-level night](page-time-table.md)
 - [The page-level night on 32 machines](page-rehearsal.md)
 - [Measuring where the time goes](time-profile.md)
+- [The figures of the lockstep runtimes](lockstep-figures.md)
 - [The baseline](baseline.md)
 - [Review of the whole code](code-review.md)
 - [What the fixes since 83cadd4 cost the nightly](cost-of-correctness.md)

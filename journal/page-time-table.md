@@ -11,8 +11,12 @@ combine less, an exchange has more hops, a k-means round moves nearly every cent
 
 ## Method
 
-`bin/benchmark machines --workload page --worker-option ephemeral --skip-means`, under `rotating`, with seed 1: 250 workers and 3 coordinators on virtual machines of 4 cores
+`bin/benchmark machines --workload page --worker-option ephemeral`, under `rotating`: 250 workers and 3 coordinators on virtual machines of 4 cores
 (AMD EPYC family 26) and 16 GiB, 2 ms apart. That is the full size. `bin/benchmark profile` [measured](time-profile.md) the shares once a second on each machine.
+
+Times are from each job's start. Shares are percent of core time, from the previous phase's end to this one's 90%. Computing includes the collector and the compilers.
+Sending includes the protocol thread, the kernel and the tunnel. The rest is CPU time that a host withheld. A waiting core had traffic on its machine (transfer) or not (message),
+was blocked in a task, or had ended the phase before others.
 
 ## The limit
 
@@ -29,28 +33,76 @@ The limit assumes that all 4 cores are always busy.
 
 ## First run: 467 s, 10.6 times the limit
 
-ac3dc45d with the collector settings of f72702dd, on new JVMs without a warm-up. Ranks and labels verified. PageRank took 330 s, and k-means 137 s.
+ac3dc45d with the collector settings of f72702dd, with seed 1, on new JVMs without a warm-up. Ranks and labels verified; the means were not checked. PageRank took 330 s, and k-means 137 s.
 
-Times are from the job's start. Shares are percent of core time, from the previous phase's 90% to this one's. Computing includes the collector and the compilers. Sending
-includes the protocol thread, the kernel and the tunnel. The rest is CPU time that the host withheld.
-
-| Phase | Half, s | 90% | Last | Computing | Sending | Disk | Waiting | For what | Why the last were last |
+| Phase | Half, s | 90% | Last | Computing | Sending | Disk | Waiting | For what | Why the last 25 were last |
 |---|--:|--:|--:|--:|--:|--:|--:|---|---|
-| List the input | 4.0 | 4.4 | 5.3 | 9 | 11 | 11 | 65 | The listings of others | Waiting |
-| Parse and collect | 42.2 | 47.3 | 57.3 | 26 | 6 | 1 | 64 | Slowed workers: half had parsed at 14.9 s, but collecting began at 31 s | Fetches from slowed workers, and splits that were parsed again |
-| Index | 61.1 | 61.5 | 63.0 | 41 | 11 | 1 | 41 | Transfers, and the previous phase | |
-| Resolve | 67.9 | 68.7 | 69.5 | 20 | 15 | 1 | 59 | Transfers, and the previous phase | |
-| Build and copy | 95.4 | 101.1 | 105.6 | 12 | 25 | 2 | 53 | Second copies, at 92 MiB/s | Waiting for transfers, in 20 of 25 |
-| Iterate, from 108 s | 315.4 | 315.5 | 319.7 | 28 | 25 | 1 | 42 | Transfers, mostly of totals: 20 s passed before the first sweep | Recovery from two false deaths |
-| Certify | 321.9 | 322.5 | 323.6 | 21 | 8 | 1 | 68 | Others | |
-| Export | 328.5 | 329.0 | 329.5 | 34 | 11 | 7 | 46 | Messages | |
-| Read the points | 2.9 | 3.4 | 4.9 | 36 | 26 | 4 | 31 | Others | A host that withheld CPU time, or the schedule |
-| Seed, and the first map | 41.5 | 42.3 | 43.4 | 39 | 10 | 1 | 47 | Seven passes of seeding, until 27 s | Waiting, in 22 of 25 |
-| The other rounds | 133.0 | 133.0 | 133.3 | 55 | 13 | 0 | 28 | The next model | Slowed workers, by about 1.5 s a round |
-| Export | 136.1 | 136.1 | 136.1 | 3 | 19 | 5 | 69 | The centroids' transfer | |
+| Graph: list | 5.6 | 5.6 | 6.3 | 10 | 10 | 9 | 67 | message 66 | 15 waiting, 8 withheld, 2 slowed (last) |
+| Parse | 14.6 | 15.9 | 30.4 | 73 | 4 | 0 | 19 | others 12 | 7 longer tasks, 5 more tasks, 5 waiting, 3 slowed (last), 3 withheld, 2 slower processor |
+| Collect | 42.0 | 46.3 | 49.4 | 19 | 10 | 1 | 65 | others 23, transfer 31, message 7 | 18 waiting (last), 3 longer tasks, 3 withheld, 1 slowed |
+| Index | 61.1 | 61.5 | 63.0 | 26 | 11 | 1 | 58 | in-task 7, transfer 14, message 33 | 12 waiting, 8 withheld (last), 3 longer tasks, 2 slowed |
+| Resolve | 67.9 | 68.7 | 69.5 | 23 | 18 | 1 | 51 | others 10, in-task 9, transfer 26 | 21 waiting (last), 2 withheld, 1 longer tasks, 1 slowed |
+| Build and copy | 95.4 | 101.1 | 105.6 | 12 | 24 | 2 | 54 | others 16, transfer 33 | 18 waiting (last), 3 longer tasks, 3 withheld, 1 slowed |
+| Open the units | 129.1 | 129.4 | 129.8 | 16 | 22 | 5 | 52 | transfer 34, message 13 | 23 waiting, 1 withheld, 1 unresponsive (last) |
+| Sweep | 315.3 | 315.5 | 317.7 | 30 | 25 | 1 | 41 | in-task 5, transfer 22, message 9 | 15 unresponsive (last), 5 waiting, 3 withheld, 2 slowed |
+| Certify | 321.9 | 322.5 | 323.6 | 18 | 29 | 2 | 45 | others 6, transfer 27, message 8 | 10 waiting, 7 withheld (last), 5 longer tasks, 1 more tasks, 1 slowed, 1 unresponsive |
+| Export | 328.5 | 329.0 | 329.5 | 33 | 11 | 7 | 46 | others 10, message 31 | 11 longer tasks, 7 waiting, 4 withheld, 2 slowed (last), 1 slower processor |
+| Points: read | 2.9 | 3.4 | 4.9 | 36 | 25 | 4 | 31 | others 12, transfer 8, message 6 | 11 withheld (last), 10 longer tasks, 4 slowed |
+| Seed | 25.5 | 25.6 | 26.8 | 11 | 13 | 2 | 70 | transfer 30, message 38 | 17 waiting, 5 withheld, 2 slowed (last), 1 longer tasks |
+| Round 1 | 41.5 | 42.3 | 43.4 | 80 | 6 | 1 | 10 |  | 20 waiting, 3 slowed, 1 longer tasks (last), 1 withheld |
+| Rounds 2 to 20 | 129.7 | 129.9 | 130.3 | 57 | 13 | 0 | 26 | transfer 23 | 14 waiting, 7 longer tasks, 2 slower processor, 1 slowed, 1 withheld (last) |
+| Export | 136.1 | 136.1 | 136.1 | 3 | 19 | 5 | 70 | transfer 60, message 7 | 21 waiting (last), 2 longer tasks, 1 slower processor, 1 withheld |
 
 **The machines mostly waited.** The compute threads' CPU time would fill all cores for 65 s of PageRank and 62 s of k-means. So the work went into coordination, not kernels:
 
 - The iteration sent 2.3 TB, of which totals were 1.1 TB and changes 0.4 TB, in 25 million messages. It made 29,416 moves of about 17,000 units.
 - A worker's protocol thread was busy for 77 s. On two slowed workers its backlog delayed the heartbeats for 10 s, and they were declared down.
-- Each barrier of the import waited for the three slowed workers.
+- Parsing waited 15 s for two slowed workers that held the same shard. Idle workers then took all tasks of slow holders, which had to send gigabytes.
+- Seeding took seven passes, each of which waited for a slowed worker.
+
+## Second run: 256 s, 5.8 times the limit
+
+a89603fe with seed 7, on new JVMs after 60 idle seconds, in which workers warm up. Ranks, labels and means verified. PageRank took 134 s, and k-means 121 s.
+The machines, the seed and the warm-up differ from the first run's, so the gain is not that of the code alone.
+
+| Phase | Half, s | 90% | Last | Computing | Sending | Disk | Waiting | For what | Why the last 25 were last |
+|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Graph: list | 3.1 | 3.1 | 3.2 | 13 | 4 | 7 | 72 | message 71 | 12 waiting, 9 withheld (last), 4 slowed |
+| Parse | 10.2 | 11.2 | 15.8 | 72 | 5 | 0 | 19 | others 11, message 7 | 7 more tasks (last), 6 longer tasks, 4 withheld, 3 slowed, 3 slower processor, 2 waiting |
+| Collect | 18.1 | 18.9 | 20.3 | 44 | 5 | 0 | 47 | others 18, transfer 14, message 10 | 9 more tasks, 8 longer tasks, 5 withheld, 2 slower processor (last), 1 waiting |
+| Index | 23.7 | 23.9 | 24.2 | 24 | 16 | 1 | 54 | others 6, in-task 9, transfer 35 | 13 waiting, 5 longer tasks, 5 withheld (last), 2 more tasks |
+| Resolve | 26.5 | 27.0 | 27.8 | 31 | 8 | 1 | 55 | others 12, in-task 27, transfer 14 | 12 longer tasks, 6 withheld (last), 3 more tasks, 3 waiting, 1 slower processor |
+| Build and copy | 35.5 | 40.1 | 53.7 | 26 | 33 | 4 | 31 | others 15, in-task 5, transfer 9 | 11 waiting (last), 9 withheld, 2 more tasks, 1 longer tasks, 1 slowed, 1 slower processor |
+| Open the units | 74.0 | 74.5 | 77.2 | 13 | 13 | 5 | 65 | transfer 16, message 45 | 20 waiting, 5 withheld (last) |
+| Sweep | 112.9 | 113.0 | 113.4 | 63 | 23 | 0 | 9 | in-task 7 | 20 waiting, 3 withheld (last), 2 slowed |
+| Send totals | 113.9 | 114.8 | 116.9 | 42 | 32 | 1 | 19 | others 11, in-task 7 | 20 waiting (last), 3 longer tasks, 2 withheld |
+| Export | 132.0 | 132.5 | 133.7 | 34 | 10 | 7 | 46 | others 9, transfer 6, message 30 | 10 waiting, 6 withheld, 5 longer tasks, 3 slowed (last), 1 slower processor |
+| Points: read | 3.3 | 3.7 | 7.1 | 34 | 24 | 3 | 34 | others 12, transfer 11, message 5 | 12 withheld, 10 longer tasks, 3 slowed (last) |
+| Seed | 16.1 | 16.4 | 16.4 | 16 | 11 | 2 | 67 | in-task 6, transfer 14, message 44 | 18 waiting, 6 longer tasks (last), 1 slowed |
+| Round 1 | 30.1 | 31.0 | 32.8 | 78 | 8 | 1 | 10 |  | 21 waiting, 3 slowed (last), 1 longer tasks |
+| Rounds 2 to 20 | 113.5 | 113.6 | 113.9 | 65 | 12 | 0 | 18 | transfer 13 | 16 waiting (last), 8 longer tasks, 1 slowed |
+| Export | 120.7 | 120.7 | 120.7 | 2 | 14 | 3 | 77 | others 5, transfer 46, message 25 | 20 waiting (last), 4 longer tasks, 1 slower processor |
+
+The iteration now took 17 rounds and one global round, and sent 0.69 TB in 9.6 million messages, with 6,229 moves. No worker was declared down.
+The profile omits a phase's late repeats, so the last build really ended at 62.6 s.
+
+## Under preemption: 298 s
+
+The next night on the same JVMs lost 32 machines, 25 of them together at 98 s, and verified with identical centroids. That is 1.17 times the first night, but on warm JVMs, and its
+graph import had no long tail: 46 s against 63. The iteration took 105 s against 65, in one attempt, and k-means 141 s against 121. The point import needed two attempts.
+
+The two clusters cost 277 and 366 core-hours.
+
+## What stands in the way
+
+The compute threads' CPU time would fill all cores for 36 s of PageRank and 64 s of k-means. That alone is 2.3 times the limit, so twice the limit needs cheaper kernels too.
+
+| Seconds | Cause | Measurement |
+|--:|---|---|
+| 23 | **The tail of the build.** | 90% of the machines had built their units at 40 s, and the import ended at 63 s. From 48 s on, four workers still built, and 83 to 89% of all core time waited for a message. One's host withheld 55% of its CPU, and two others waited for transfers. A task stays with the holder of its pages. |
+| 11 | Opening the units, and the first exchange | From 63 to 74 s, computing had under a fifth of the cores. |
+| 11 | **The tail of the result's blocks.** | The certificate was ready at 119 s, and the export began at 129.5 s. In between, 19 workers encoded blocks while 89% of core time waited. I did not find out why. |
+| 39 | Sweeps | 17 rounds against the limit's 12, at 10 ns an edge against 3.7. Waiting has 9%. |
+| 17 | k-means, until its first map | Listing takes 2.7 s, a slowed reader 3.4 s more, and seeding 9 s at 16% computing. |
+| 35 | The ends of k-means' rounds, from the median machine's last map | A late round takes 2.8 s, and half of the machines have mapped after 1.5 s. Bounds are renewed meanwhile, so this overlaps the next row. |
+| 64 | Maps | 252 core-seconds against the limit's 82. A third of the renewal of bounds is wasted. |

@@ -77,7 +77,7 @@ Nothing here has run on separate machines, or with k = 50,000. The largest centr
 
 ## The first complete runs of page-32
 
-One verified run of each job; [the manual](../docs/performance.md#the-present-runtimes) has the conditions. Mean thread-seconds of a worker with two threads, from the traces:
+One verified run of each job under `rotating`: PageRank at bb4f9a1d on a shared Intel Xeon, and k-means at aa5f2046 on an AMD EPYC without VNNI. Mean thread-seconds of a worker with two threads, from the traces:
 
 | PageRank, 156.6 s | Seconds | k-means, 251.1 s | Seconds |
 |---|--:|---|--:|
