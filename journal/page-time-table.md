@@ -91,7 +91,7 @@ The profile omits a phase's late repeats, so the last build really ended at 62.6
 The next night on the same JVMs lost 32 machines, 25 of them together at 98 s, and verified with identical centroids. That is 1.17 times the first night, but on warm JVMs, and its
 graph import had no long tail: 46 s against 63. The iteration took 105 s against 65, in one attempt, and k-means 141 s against 121. The point import needed two attempts.
 
-The two clusters cost 277 and 366 core-hours.
+The next run at full size should repeat both nights, since each has run once. The two clusters cost 277 and 366 core-hours.
 
 ## What stands in the way
 
