@@ -51,6 +51,12 @@ The halt in the last row came from the allocation of a received frame. A halt mo
 cascade. That allocation changes no protocol state, so it now closes the connection and fails the worker's attempts. With both changes the
 last row waits for its fourth worker, and no worker halts. An error elsewhere on the event loop still halts.
 
+## Heap for the report
+
+The report of the error needs heap too. When four workers of 96 MiB resumed a job that had been accepted with 160, 2 of 20 workers halted in that report, and two in one
+run of `GraphMemoryTest`, which therefore failed. A reserve of 1 MiB, freed by the error, left 2 halts among 72. Both were in the formatter, which loads locale data,
+so the message no longer uses it.
+
 ## The test
 
 `GraphMemoryTest` shrinks a uniform graph until the cluster accepts it, and then injects the fault. `-Dworker.mebibytes=360` starts from the

@@ -8,6 +8,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
+import io.stagger.transport.runtime.HeapReserve;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -160,6 +161,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    HeapReserve.releaseReserve(cause);
     if (cause instanceof IOException) {
       LOG.debug("Lost the connection to {}: {}", peer, cause.toString());
     } else {

@@ -86,6 +86,7 @@ public final class ThreadTaskPool implements TaskPool, AutoCloseable {
         T result = task.call();
         callback = () -> onSuccess.accept(result);
       } catch (Throwable e) {
+        HeapReserve.releaseReserve(e);
         callback = () -> onFailure.accept(e);
       }
       // The interrupt from close() must not look like a failure of the disk or of a job.

@@ -7,6 +7,7 @@ import io.stagger.transport.proto.Directive;
 import io.stagger.transport.proto.HaltReport;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.runtime.HeapReserve;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,6 +99,7 @@ final class AttemptTable {
     if (!isCurrent || attempts.containsKey(attemptId)) {
       return;
     }
+    HeapReserve.allocateReserve();
     LOG.info(
         "starting {} of job {} as attempt {}",
         assignment.getKind(),

@@ -67,9 +67,15 @@ final class JobFailures {
   private static String formatMessage(Throwable cause) {
     return switch (cause) {
       case AbsentHostsException _, StaggerException _ -> String.valueOf(cause.getMessage());
+      // A Formatter would load locale data into the exhausted heap.
       case Throwable _ when isOutOfMemory(cause) ->
-          "a worker ran out of memory (%s) with a heap of %d MiB; add workers or raise --worker-memory"
-              .formatted(cause, Runtime.getRuntime().maxMemory() >> 20);
+          String.join(
+              "",
+              "a worker ran out of memory (",
+              cause.toString(),
+              ") with a heap of ",
+              Long.toString(Runtime.getRuntime().maxMemory() >> 20),
+              " MiB; add workers or raise --worker-memory");
       default -> cause.toString();
     };
   }
