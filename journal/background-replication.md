@@ -88,3 +88,13 @@ Not timed alone: mapping unreplicated partitions first, writing local copies las
 | A holder that sees the input file reads its replica from there | It would free a straggler of all sending, but doubles the load on shared storage and the parsing. The test machines have no shared storage to measure that on. |
 | Maps that start before the slowest reader ends | That wait, about 1 s, is now filled with replication. |
 | Smaller partitions | A holder has one sixteenth of an owner's points, so whole partitions are fine enough, and the manifest would grow. |
+
+## The rules in full
+
+An exact-round job, such as k-means, starts once every worker has read its input, at the **layout commit**. The job is accepted later, when its
+points are durable. A worker's partitions have their second copies on 16 or more others, spread over the failure domains, and it holds copies for the same workers.
+Replication prefers the time in which workers wait, so a short job may be accepted only just before it completes.
+It runs beside the tasks once rounds are long, and after 14 s at the latest. A holder with a backlog of its own receives nothing until it catches up.
+
+A slow reader hands its unread input to neighbors that see the same files. That needs reassignment, large files that are neither compressed nor
+Parquet, spare memory, and a job that stores no named dataset.

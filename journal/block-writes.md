@@ -91,3 +91,34 @@ CPU ms for 320 MB of blocks, as the median of three runs:
 | TLS, thresholds 50 times lower, and no C2 for Netty, Protocol Buffers, `transport` and `storage` | 2440 | 1120 | 1070 |
 
 The cipher took 3% of a cold profile, and the Java part was flat. The best variant would save a warm worker 0.3 s a job at most, so none is applied.
+
+## The rules in full
+
+The receiver of a block requests it in chunks of 1 MiB, at most two ahead of what it has written, and verifies the checksum before it
+writes the trailer. A worker's incoming replicas share 16 MiB of buffers.
+Between hosts, a chunk of float32 values of similar magnitude is packed to seven eighths, without loss.
+
+Each kind of operation has its own queue, so a commit's small blocks do not wait for an import's replicas.
+
+A transfer is **hedged** with the next candidate worker if its peer fails, answers no ping, or takes five times as long as similar transfers. The first to finish counts.
+Load that slows all transfers alike causes no hedge. A transfer fails after 10 s without progress, or 60 s if the peer answers pings.
+
+### Damaged disks
+
+| Check | When | Result of a failure |
+|---|---|---|
+| Inventory | At start, before the worker registers | Incomplete and corrupt files are deleted. Only verified, synced blocks are reported. |
+| Read | On every read, download and repair, against the manifest's length and checksum | The block is reported lost, and the reader uses another holder. |
+| Mapping | After each task that has read a mapped range, before its result counts | The block is reported lost, and the stage restarts from its checkpoint. |
+| Scrub | Continuously, at 1 MiB/s and at most one block every 2 s | The block is reported lost, and the next one is checked at once. |
+
+The leader repairs a lost block from another copy. A file is not counted as a copy, but is not deleted either, if it gives a read error, differs from
+the manifest, or cannot be opened while `disk-id` can. The inventory and the scrubber use direct I/O, so a cached page hides no damage.
+
+An I/O error is no proof of loss. The worker reads such a file again every 5 s, and the leader counts it again if the block lacks copies.
+Meanwhile the log marks the copy as unreadable, and it is treated like one on a worker that is down: jobs use another copy, recompute, or wait and name that worker.
+
+`StageBlocks.read` returns a private copy. `StageBlocks.mapBlock` returns a `BlockContent`, which may be a mapping and has a checksum for every 16 KiB.
+Code that reads it must use `decodeVerified` or `verifyAfter`. Points, edges, graph checkpoints and uploads are mapped.
+A read fault in a mapping restarts the stage even if the verification then passes, at most 100 times for each job and worker.
+Remote readers share one mapping and verify what they receive. A new download verifies that mapping again if it is 2 s old.

@@ -44,3 +44,44 @@ The reserved generations of [restored-export-generation](bugs/restored-export-ge
 A machine that no reporting worker has seen is not awaited. A worker remembers only the last 1,000 output paths, and none with a new data directory.
 
 This replaces the rules in [restore-after-deletion-fails-job](restore-after-deletion-fails-job.md), [moved-result-counts-as-released](bugs/moved-result-counts-as-released.md) and [restore-hides-night](bugs/restore-hides-night.md).
+
+## The rules in full
+
+Job ids, attempt ids, lease ids, output generations and the scopes of blocks come from one counter. Each term raises it to at least the wall time in microseconds, and adds
+an arbitrary offset below 1,000,000. If a worker reports a higher counter from a lost history, the leader continues above that. Two histories that continue one backup therefore use different ids.
+
+An export on the workers reserves 100,000 ids at its submission, as the generations of its attempts. If it resumes from old disks, it therefore stays below the later exports of the lost history.
+If the metadata or a participating machine has an equal or higher generation at its path, the attempt restarts before it publishes, and the export skips its range up to that generation.
+An export of an earlier release gets the ids that follow the last one of that release. An export uses its attempt ids once it has exhausted its range.
+
+The counter and the number of applied entries identify a prefix of the log. A worker stores the newest such position as the name of the empty file
+`blocks/history-SCOPE-VERSION`, and sends it with each heartbeat. A leader whose log lacks that position neither registers the worker nor collects its blocks. It has a majority confirm
+its leadership, commits a restore entry unless the last one has a higher counter, and reports a rollback. The worker then creates `blocks/retained-before-SCOPE`, and deletes no block of a lower scope while
+[that file exists](../docs/coordinators.md#restore-the-metadata).
+
+`stagger coordinator restore` syncs the marker `restored-ID` before the backup's log appears. Peers learn the id from each other's statuses, and a marked coordinator votes only for one that knows it.
+A leader serves nobody until a restore entry has every id that it knows, and each coordinator deletes its marker once it has applied that entry.
+
+The entry fails the [unfinished work](../docs/coordinators.md#after-a-restore), and marks every worker down and unreported. Each then registers with its blocks, the generations at the locations in `blocks/output-locations-*`,
+and the disks that it has seen on its own host and the next eight. A disk that the metadata has never had counts as unreported too.
+
+| In the backup | After the restore |
+|---|---|
+| An accepted job | It resumes. If the blocks that the backup names were freed since, as when the job has finished, it fails with `DATA_LOST`; submit it again under a new key. |
+| A job or import that is not yet accepted | It fails, because its input may have changed since it ran. Submit it again. |
+| An unfinished export | It fails, because its location may hold a later output. Check that location, and export again if you need to. |
+| A result that has since expired or been deleted | It gives `DATA_LOST`, and its blocks count as unavailable until you delete its job. A repeated command runs the job again. |
+| Nothing: a later job or dataset | It is gone, and its id is never used again. |
+| Nothing: a later [output on the workers](../docs/formats.md#output-on-the-workers) | The workers report it. Each remembers the last 1,000 paths, in its data directory. The record has no centroids, so k-means can start only from a copy on the client's machine. |
+| An output that was later deleted with `output delete` | It stays deleted if a reporting worker has applied that command. Otherwise the record returns. Repeat the command in both cases. |
+
+Blocks may have moved since the backup, and outputs may have been replaced. So the metadata proves no absence until each worker of the backup, and each that those have seen join since, has reported or is removed. Until then:
+
+- A block without a known copy gives `UNAVAILABLE`, and a job waits for it. Both name the workers. A machine that the backup lacks appears under its host name.
+- A lookup of an output on the workers, a job that reads one, and an export on the workers are refused with those names. The jobs first wait up to 2 minutes. PageRank to a tolerance goes on.
+
+A worker joins once it has read its host's outputs. A read error or an unresponsive mount keeps it out, and its log names the cause.
+A machine that was removed, or that no reporting worker has seen, may have a higher `_GENERATION` than an export from after the restore. If it joins, readers fail until you export there again.
+
+A worker that has seen newer metadata than the leader has keeps every block that it held at that moment until step 5, even of jobs and datasets that you delete, and cannot be drained.
+If it was running during the restore, it first exits, and `cluster start` starts it again. Blocks of later jobs are freed as usual.

@@ -21,3 +21,20 @@ A first download therefore gets no block while one has no live holder. A holder 
 If that is impossible, the export shows the cause. Otherwise it would claim a recomputation for as long as the holders are away.
 
 **Tests.** `RecomputeScenarioTest`. Its case of a result that a client may have seen only opened a lease, and now reads a block.
+
+## The rules of recomputation
+
+If no holder of a block answers for 3 s, the cluster computes it again. It first lists the input, and continues only if the names, sizes, content samples and modification times of the files are unchanged.
+
+| The block belongs to | What runs again |
+|---|---|
+| A running job's imported data | Its whole import. k-means then continues from its checkpoint, and a graph job starts over. |
+| A stored dataset that an accepted job reads | The dataset's import, as a job of its own, which replaces the dataset |
+| A result that is not complete yet | The iteration |
+| A complete result that was never read | The whole job, and if necessary its stored dataset, once an export by the workers needs it. `job.json` repeats the first job's `errorBound`, so the recomputation fails unless it reaches that bound. |
+
+An export that had started before the loss fails with `DATA_LOST` once the result is recomputed, and a download's lease is closed, so that no location mixes two results. A first download gets no block while one is unavailable. The commands and the Java client then export again.
+
+A recomputation ends as soon as the holders return; if it is a job of its own, as `CANCELLED`.
+
+A job that cannot recompute a block tries again every 30 s.

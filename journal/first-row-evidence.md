@@ -111,3 +111,26 @@ would refuse the ordinary list of crawled pages. A gap in Spark's part numbers i
 
 Six lists of names in three classes became one vocabulary, `ColumnNames`. No value can replace it, since only a name tells a source from a target.
 The hope for less code failed again: the readers grew by about 1,000 lines, from 6,255. Each kind above needs its own test and its own message.
+
+## The rules in full
+
+The evidence is the first 128 KiB of a file, and most of it needs 16 rows. A file that visibly contradicts `--header` is an error.
+
+| First row | Read as |
+|---|---|
+| Words above numbers, usual names such as `src,dst`, or names that an option or the schema has | A header |
+| pandas' `0,1,...` after an index column or above string ids | A header |
+| A comment with one word for each column, as from `numpy.savetxt` | Column names. Above another comment, only familiar names such as `src dst` or `x y z`, or those of an option. |
+| URLs; words that recur as other ids do, or have their form | Data |
+| `0 1`, or `0` in a vertex list | Data after a comment, or if the rows continue it. Ambiguous otherwise. |
+| Other words above string ids; any other `0,1,...`; a row that also starts the first file and whose ids do not recur | Ambiguous |
+| In the first file, numbers that stand out, such as the only years, or the counts of vertices and edges | Ambiguous |
+| Other numbers | Data |
+
+A header beside a comment that reorders the columns may be a title. It counts only if it has the comment's names, a source and a target, or an id and a value.
+A bad row or a later comment is an error if it lists the file's names in another order, or familiar names whose roles differ from those in use.
+
+A leading comment such as `# dst src` names the columns, also after a label such as `Columns:`, `Fields:`, `Format:` or `Each line:`. A comment on the order of rows, such as `# Sorted by: dst, src`, does not.
+With any other label, a comment that would reorder the columns is an error: pass `--columns` with its names, or `--header false` if it is a note. Two comments that disagree on the order are an error too.
+So is a comment that reorders the columns beside a header that names no source and target, which may be a title: remove one, or pass `--columns`.
+Above a row with numbers, `--header true` means the last comment if that has one word for each column. If only an earlier comment has, the option is an error, unless the row is pandas' `0,1,...`.

@@ -61,3 +61,51 @@ The later version includes the shared id rules. Only the LF of a CRLF among poin
 | 3M string edges, CRLF | 103, 103, 117 | 100, 107, 120 |
 | 600k points of 16 columns, CRLF | 983, 850, 817 | 883, 817, 817 |
 | 6M points of one column, CRLF | 77, 75, 73 | 78, 78, 77 |
+
+## The rules in full
+
+| Input | Option that resolves it |
+|---|---|
+| Files with different column names; names such as `cited,citing`; a header above three integer columns that names neither the ids nor the weight; a partition directory such as `src=7` | `--columns` |
+| Columns selected by position, although only some files start with a row index; text without a header beside Parquet with a pandas index | `--column-names` |
+| `id value` rows with two integer columns, or a floating-point column first, whose names show no order | `--file-option FILE.columns` |
+| Missing values (`NULL`, `NA`, `\N`), literals, column names, rounded numbers (`1.23457E+17`) or invalid UTF-8 as ids, except in a binary column of Parquet | `--ids string` |
+| Lists as targets: a quarter of the first rows have an element that is a source, or only elements that differ from a source in their numbers | `--target-separator`, `--ids string` |
+| Files of points whose order by name and by number differ, apart from words of equal length such as hashes | `--file-order` |
+| Two spellings of integers, such as `007`, `7.0` and `7`, also between the edges and `--vertices` | `--ids` |
+| Beside coordinates: a row counter, a name like `id` or `label`, integers among floats, or integers with a much wider range; any column beside a list | `--columns`, `--id-column` |
+| An integer that float32 cannot hold, or a value that it changes by more than both 1 and the narrowest coordinate's spread | `--allow-rounding` |
+| Two punctuation characters that both split all rows | `--delimiter` |
+| With tabs or spaces, quotes around only some ids | `--quotes` |
+| A Matrix Market vertex without edges | `--vertices`, with all ids or an empty file |
+
+These are refused, and the message names the cause:
+
+| File | Remedy |
+|---|---|
+| A first row that could be a header, as in `ann,bob` above `eve,joe`, or `0,1` with a comma, which pandas writes for unnamed columns | Pass `--header`, or `--file-option FILE.header` for another file of the job. |
+| A split Matrix Market file in which only a later part has an id above the declared order, like a truncated one beside another edge list | Correct the order, or concatenate the parts. |
+| A quoted id that ends in a backslash, above a row or comment with an unpaired quote | Pass `--quotes double`. |
+
+Text is UTF-8, with or without a byte order mark. Lines end in LF, CRLF or CR. Blank lines and comment lines are skipped.
+So is a row of empty fields, such as `,,,`, unless points without `--id-column` follow it: it would shift their labels, so it is an error.
+That also applies to a blank line among points of one column, and without `--comments` to a padded comment that could be a row with only a text id, such as `# of links,,`.
+
+A file of Matrix Market, KONECT, SNAP or word2vec must have the rows that it declares. For a sample, correct the count, or pass `--comments true` for KONECT and SNAP.
+
+These files inherit `--ids`, `--quotes`, `--comments` and `--trim`, and in case of doubt `--delimiter`, but never `--header`.
+The parts in an earlier output directory keep their own quotes. If `--quotes` differs, a row that is quoted like theirs, such as `"a""b"<TAB>0.3`, is an error in any other file:
+pass `--file-option FILE.quotes=double` for a copy of a table, or else the value of `--quotes`.
+
+The most frequent number of columns or length of a list among the first rows is the valid one.
+
+A damaged file or an ambiguous row is never skipped. That includes a NUL byte in text, an open quote that any later line closes,
+a header that states another column order, and an incomplete last row without a line break.
+
+A quote that one line leaves open and a later line closes, at any distance, is an error in the following cases.
+Each split reports a `QuoteSummary`, and the import matches those of a file before it commits.
+
+| Evidence of one field | With `--quotes double` |
+|---|---|
+| The first line is a bad row | An error |
+| The first line is a valid row that `\"` as an escape leaves open, and either the last line is a bad row or no valid row of the file has an unmatched closing quote | Separate rows |

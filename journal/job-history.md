@@ -62,3 +62,14 @@ Blocks on the workers would hold the full trace. They were rejected without buil
 matters most, and it could not store one. Every snapshot holds the timelines, so they are coarser (24,000 spans) and share 8 MiB.
 A synthetic job of 800 workers stores 141 kB, and encoding it occupies the leader for about 30 ms. A second span list is coarsened as reports arrive, so
 that storing does not have to merge 400,000 spans.
+
+## The rules in full
+
+The leader derives [stragglers and traces](../docs/dashboard.md) from heartbeats, which also give each worker's clock offset. An election loses at most the last 10 s of them.
+
+| Item | Rule |
+|---|---|
+| Slow worker | Its tasks take 1.8 times the median. It is listed once it has missed 4% of the job's time, and 0.3 s. |
+| Paused worker | No heartbeat for 1 s |
+| Spans | 400,000 for a recent job; otherwise 24,000, and 500 for one worker. Beyond that, neighbors are merged, and busy time stays exact. |
+| Stored timelines | 8 MiB: about 50 jobs at 800 workers |

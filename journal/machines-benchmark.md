@@ -55,3 +55,37 @@ The plan's JVM now has C2. With C1 alone, one machine's hashed graph and points 
 
 The full plan ran twice on 9 workers. In the first run a machine was really destroyed during a graph import: the night took 65.8 s against 57.0 and 64.9, and all 11 results verified within
 about 9 minutes. In the second, one machine never started, `destroy` took a PageRank from 10.1 to 17.8 s, and a limit of 8 minutes ended the plan after 488 s with its 7 complete results verified.
+
+## Options, report and recovery
+
+| Option | Selects |
+|---|---|
+| `--jobs pagerank:hashed,pagerank:web,kmeans` | The jobs of a night, with the shapes of their inputs. The default is `pagerank:hashed,kmeans:topics`. |
+| `--nights default barrier,none crash reassignment=false` | Each night's sync mode, [schedule](../docs/internals/benchmarks.md#stragglers) and tuning. `default` is `partial,rotating`. |
+| `--nights destroy --copies 2` | The loss of a machine during the first import, with each input file on two machines |
+| `--jobs pagerank --nights default warm-start` | A PageRank that starts from the last one's ranks. The graph is unchanged, so this is the largest possible gain. |
+| `--idle 2m` | Time for the [warm-up](../docs/deployment.md#warm-up). State it with each first-night figure. |
+
+Every result is compared with a reference digest, which is kept beside the input. For k-means, that is the checksum of a barrier run,
+which both builds must match. For PageRank it comes from a barrier run at a tolerance of 1e-8: the ids must be equal, and the L1 distance, an estimate with
+a standard error of 14%, at most 1e-6. References are computed after the first barrier night, or else after the cluster's last night.
+
+| Column | Meaning |
+|---|---|
+| `seconds`, `client` | The whole command, and its part outside the job's `seconds.total` |
+| `wait`, `exchanges` | `waitFraction` and `crossGroupExchanges` |
+| `bytes/row` | Bytes that workers sent, for each edge or point |
+| `workers` | Workers that were alive at the end of the job |
+| `cpu`, `MiB` | A worker's mean CPU seconds, and the largest resident memory so far. The log splits CPU time by thread, for the busiest coordinator too. |
+
+`--results` receives each job's JSON, its digest, its trace and a summary of that trace. `bin/benchmark trace FILE` prints the summary of any trace: the mean and
+maximum seconds of a worker in each kind of task, when each kind starts and ends, and the share of workers in a task over time.
+
+The barrier night comes second, so that the first night is verified early. The sparse graph has about 500 million vertices.
+
+A plan survives the loss of any machine but the first, and its report names each. Other machines regenerate lost input, a result with lost parts is exported again,
+untimed, and a night that failed runs once more. To replace a lost machine, start its command on an empty machine with the same name. That starts a worker at once,
+with the lost worker's id, and generates input before the next night.
+
+No job runs after `--time-limit`, and every machine exits at most one `--step-timeout` later. A machine is lost if it is silent for 12 s, or ends a step
+one `--step-timeout` after the median machine. `disks.txt` in `--results` has each machine's peak bytes of input, node data and output.

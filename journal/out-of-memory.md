@@ -69,3 +69,15 @@ I expected the default of 160 MiB, which takes less time, to show the same. At 6
 The first large recording on separate machines ran out of direct memory while it imported points that should have streamed from disk. On one
 machine the checker's workers read the files, and there the client uploaded them. Each reader stayed reachable until the attempt ended,
 and with it every upload block that it had fetched. 614 MB on four workers of 160 MiB failed before the fix, and completes with it.
+
+## The rules in full
+
+Admission leaves room for one lost failure domain. If a worker runs out of memory nevertheless, the job restarts from its checkpoint,
+alone on the cluster and without reassignment. If that attempt runs out of memory too:
+
+| Situation | Outcome | What to do |
+|---|---|---|
+| The job is accepted, and its algorithm is built in or the cluster has less memory than at its submission | It waits, and says so in `waitReason`. Later jobs run meanwhile. | Start or add workers, or restart them with a larger `--worker-memory`. The job then resumes. |
+| Otherwise | It is refused if it is not accepted, and fails if it is. | Add memory, and submit it again. |
+
+A block read or write that lacks memory for 20 seconds counts as running out of it. A worker that exits on an exhausted heap reports that after its restart, and it counts in the same way when the job next restarts. That restart of the worker resumes no job, unless it adds memory.

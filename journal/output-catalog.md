@@ -59,3 +59,62 @@ Adding the previous record's generation to the replaced ones at every export mad
 - A restore loses a later `output delete` if no worker that [applied it](declared-restore.md) still has its data directory. The record returns, and its centroids are either still stored or `DATA_LOST`.
 - A client that names an output only by a link that no export has used, and that its own machine lacks, finds no record.
 - The records of outputs that were removed with `rm` before the upgrade are current until they are deleted.
+
+## The rules in full
+
+One record decides the generation at each path of an [output on the workers](../docs/formats.md#output-on-the-workers). It pins the result block with the centroids, which is repaired like any other, until the output is replaced or deleted.
+Clients [read the records](../docs/http-api.md#outputs-on-the-workers). Directives carry the changed ones to the workers, in pages of 100, and assignments carry none.
+
+A listing commits the generation of each output that it has found. If that is below the record's, or is deleted, the leader does not commit it:
+
+| Condition | The job |
+|---|---|
+| The record's export is publishing | Waits for that export |
+| The record has changed since the attempt started | Lists its input again |
+| A host is absent, and may have the record's generation | Waits for it, and then fails |
+| Otherwise | Fails with `INVALID_INPUT` |
+
+A deleted record stays, for the hosts that are down. At 100,000 records, which make a snapshot of about 150 MB, a new path replaces the oldest deleted record if no host is absent, and is otherwise refused.
+A higher generation that a worker reports after a restore becomes a record without centroids. A worker also reports the last record that it applied to each path, which may be a deletion.
+
+An export commits three times: it registers its attempt, records its generation once every staging directory has the file `prepared`, and ends after the renames.
+After the record, the leader turns every failure into a wait and a retry, and the state machine ignores a failure that was in flight. If it is cancelled, or a restore loses the record, each worker renames its prepared directory itself. Workers delete no generation between a record and the end of its export.
+A staging directory of an earlier release holds the replaced output, and is moved back unless its attempt was confirmed.
+
+| The export | Effect |
+|---|---|
+| Fails or is cancelled before the record | No output changes. |
+| Fails on a machine after the record | It completes without that machine, as if it were down. |
+| Cannot complete after the record | It waits with a `waitReason` and retries every 10 s, also past its deadline. |
+| Is cancelled after the record, or ended by a metadata restore | The new generation stays. It is incomplete, and jobs refuse it, until each machine runs a worker and can rename. |
+
+Once all parts are written, an export can be cancelled only while it has a `waitReason`.
+
+A machine that is down during an `--overwrite` keeps its older output until its worker returns. So **read only the machines whose `_GENERATION` file has
+the highest number**; together they have every part. Replacing an output without that file needs every machine. If one is gone, export to a new path.
+A returning worker, even one with an empty data directory, deletes only a generation that the newer export found and replaced on another machine.
+It keeps a directory with a file that the directory's own export did not write, one with an edited file, one in which anything was moved since then, and a copy, which it recognizes by the file `_INODE`.
+If the newer export had no `--overwrite`, the worker also keeps another job's output.
+`stagger output delete` removes only the directories that running workers find at the path before it returns. It names the hosts that may keep theirs: those that are down, and those with added files. Jobs refuse such a directory, and a repeat of the command removes it.
+
+A job skips the machines with a lower `_GENERATION`, and those that missed the export, for each such output that its input reaches: by a path, a link, a parent directory or a glob such as `runs/*/ranks`.
+It fails if a part that the input selects is missing or truncated. A path inside one output then needs no other [evidence](../docs/operations.md#input-on-the-machines-own-disks), unless it has added files. A path or glob above an output does. With `--file-count any`, the job also fails if a machine named in `_GENERATION_HOSTS` lacks that generation or the table, or if a machine has other files at the path without a `_GENERATION`. A PageRank warm start to a tolerance goes on without those parts, and reads only the latest of several machines' downloads.
+Every machine's `_GENERATION_PARTS` lists all parts, each with the machine that wrote it and its size in bytes, separated by tabs. Parts may be compressed; each listing then decompresses them to check their sizes, except for single-member gzip files. In an output without that file, the job counts the rows first, and needs as many as `job.json` states.
+For parts that you have renamed, shortened, deleted or restored without their `_GENERATION`, add a [`_MANIFEST`](../docs/operations.md#input-manifest). Except for shortened ones, `--file-count` works too. A copy of the output directory may be on any machines.
+The client uploads a table that an export has spread over several machines only with `--upload always`, or from a copy that has every part.
+
+| Use of a recorded path | Effect |
+|---|---|
+| `--init`, or a k-means `--warm-start` | Takes the recorded centroids, so the client needs no copy. Another file of the output needs a current copy on the client. |
+| `{previous-date}` | Counts it as a result. A PageRank to a tolerance skips it if no machine that is up has it. Every job skips an earlier release's output that no machine has. |
+| An input, or a warm start with `--rounds` | Reads only the recorded generation. It waits for machines that are down, and then fails. |
+| A PageRank warm start to a tolerance | Reads the highest generation that is there. It starts cold if there is none while a machine is down. |
+| `--output-on-workers` from another job | Needs `--overwrite`, even if no directory is left. |
+| `--output` without `--output-on-workers` | Refused, as is any directory with a `_GENERATION`. |
+
+Withdraw an output with `stagger output delete PATH`: removing its directories leaves the record. To read a replaced generation, move it to another path.
+
+- If the client's own directory at the path has another job or other files, and no lower `_GENERATION`, a k-means warm start or an upload fails and names both.
+- A record has no centroids if it follows the backup of restored metadata, or if an earlier release wrote it and its job's result was gone at the upgrade. The client then needs that generation's centroids in its own directory.
+- If a link now leads the client to another recorded output than the one that was last exported through it, a warm start that affects the result, an upload and `output delete` fail. Use the real path.
+- An output without a record, such as a renamed one, is plain files, also at the path of a deleted one. So is every output for `--local` and `verify`, which read only their own machine, and every input with `--upload always`.

@@ -104,3 +104,8 @@ On a cluster of three worker processes, 400,000 rows and k = 4,000 passed with b
 
 At k = 50,000 on four cores and a heap of 1 GB, one machine's 400,000 of 100 million rows take 4.0 s, and the merge of 250 such reports 4.6 s (random labels, for the timing only).
 A machine that has all 10,000 sampled rows needs 18 s. The engine has not run that size, so the check has not seen a real result of it.
+
+## Using the check
+
+At 768 dimensions, the first 16, 64 and 256 principal components of the generated rows have 28%, 57% and 88% of the variance.
+The two check commands need 1 GB of heap at k = 50,000. The full reference takes about 30 core-seconds a round for each million points of 128 dimensions at k = 2,000.

@@ -48,3 +48,29 @@ One run each, on four cores that also ran other work.
 
 - **Cost, not measured:** while a whole cluster restarts, the first workers now copy blocks whose other holder is seconds away. Those copies are surplus.
 - **Tests:** `WorkerChurnScenarioTest` and `CheckpointProgressTest`. All six failed before.
+
+## The rules of repair and of surplus copies
+
+A copy is **safe** if it is readable and its worker is up and not draining. The leader gives every block safe copies in two failure domains, and a third to results, or to all blocks with `--copies 3`.
+It visits only the blocks whose holders have changed, and waits for no job and no joining worker.
+
+| Rule | Value |
+|---|---|
+| Order | Fewest safe copies first, where each failed attempt counts as a copy. Equal blocks are shuffled. |
+| Target | A random worker in another failure domain, with at most four transfers at a time |
+| Source | A safe holder before a draining one |
+| A copy fails, or has no target | It is retried every second. |
+| A holder has announced a restart | Its copy counts for 15 s, if the block has a safe one. |
+| A draining worker is safe to stop | It is in no running attempt, and each of its blocks has two safe copies. |
+
+Copies beyond two stay until a running job cannot write a block, or no disk has space for a missing second copy. Then results get no third copy, and the workers with the least free space delete surplus copies, last those that a running iteration maps:
+
+1. The leader commits that the copy no longer counts.
+2. Its worker asks holders in two failure domains to verify their copies on disk. From then on it confirms its own copy to no other worker.
+3. It deletes the copy if both confirm within 30 s. Otherwise the copy stays, and counts again when the block lacks one.
+
+If a blocked job's workers have no surplus copy, the leader first copies their blocks to emptier disks in other failure domains, as long as each target keeps more free space than its source. A disk that would stay in its reserve without any block is no source.
+
+A mapped file keeps its space after its deletion. So a job that maps one, and is still blocked after 35 s, is suspended, and resumes from its checkpoint.
+
+A job holds an uploaded file until the last stage that reads it has finished, and its attachments until it fails or its result is exported.

@@ -110,3 +110,23 @@ Both appeared only on overloaded cores.
 |---|---|---|
 | A joining member stopped itself (fuzz seed 886). | Inferred from its disk and Ratis's source: a heartbeat started its election timer before its configuration entry arrived. | Appends count as initializing until then (6f9dbbb). Waiting for the next heartbeat instead would withhold a vote that the new configuration may need. |
 | `OutageTest` ended without a leader. | A replacement was reported as up during the joint configuration. The leader's disk was lost next, so the old configuration had no majority. | It is up only once its log has the final configuration (b9482cc). Voting is unchanged. |
+
+## The rules in full
+
+After every start, a coordinator takes no part in Raft until it has read the term and last entry of all its peers. Of five coordinators, three peers suffice
+if they are `UP`, since they intersect every majority. A peer with a log does not count if the newest reported configuration has replaced it by one at another address.
+The coordinator then votes only for a log at least as new as the newest that it read, and follows no leader of an earlier term.
+Among five, a candidate asks each voter again once a majority has stored its term, so a vote that counts is always seen by that comparison.
+
+Clones of one disk share a peer id, so each process also has a random id. A voter grants a vote only if the candidate's process answers at the address to which the voter sends that member's requests.
+
+Histories that continue one backup repeat terms and indexes, so coordinators also compare their [id ranges](../docs/internals/coordinator.md#ids-and-rollbacks): at a start, in each vote request, and every 2 s.
+Two logs conflict if their committed entries diverge, or if one has an entry of a later term but lacks what the other had committed. No coordinator votes for a conflicting log.
+One whose log conflicts with a majority's counts as absent, archives its log and joins as a new peer.
+
+Before an entry takes effect, the coordinator syncs a **commit marker** with its term and index. At a start, invalid bytes after the marked entry are an interrupted
+append, and are dropped. A log that ends before it is damaged, and its coordinator reports the marked entry to its peers as its last, so that they elect no shorter log. Without a
+marker, an invalid record is dropped only if no intact one follows.
+
+Snapshots are taken on the thread that applies entries, so only commits wait. Older segments are deleted even while a peer is down.
+A replacement is reached at the address with which it joined, until it has answered at its configured address. A coordinator that returns with its disk replaces its replacement only after that has been silent for 3 s.

@@ -149,3 +149,19 @@ no worker was declared down, and at least 19 GiB stayed available.
 
 Each worker had 7 CPU seconds for each job, so these are times of cold JVMs. The run still logged 814 failed handshakes and 21 restarts of a step, and an export restarted.
 The frames of k-means are divided by 3 rounds, although they include seeding; their kinds were not counted.
+
+## The columns of `bin/benchmark scale`
+
+| Column | Meaning |
+|---|---|
+| `sockets`, `threads`, `MiB` | The median and the maximum of the workers' sampled peaks. Memory is anonymous resident memory. |
+| `messages/round` | Frames that one worker sends in a round, acknowledgements and probes included |
+| `Raft entries`, `max entry B` | Entries since the previous job. `--json` lists them by kind. |
+| `leader CPU s` | CPU time of the busiest coordinator |
+| `false failures` | Declarations that a running worker is down |
+| `repair entries` | Raft entries that change replicas, including those for the third copy of results |
+
+Scenarios share a cluster, so the first runs on cold JVMs, and sockets stay open for 60 s after their last use.
+`kill` ends 10 evenly spaced workers during each job, and restarts them before the next.
+
+Both jobs on 1,000 workers with the nightly's model took about 11 minutes on 32 cores at b61454a7. The command stops its cluster when under 4 GiB or 2,000 process ids remain. With more than 8 workers a core, the launcher runs workers at nice 19 and lets them compile less.

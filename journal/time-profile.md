@@ -54,3 +54,20 @@ Measured on 4 cores of an Intel Xeon at 2.8 GHz, once, for one machine's share o
 | Solve the base graph | 21 s for each check | Once a plan. The solution takes 10 MB. |
 | Regenerate a preempted machine's input | A whole generation, while all others idle | Only before another job |
 | Check the means | A second k-means | `--skip-means` |
+
+## The sections of a profile
+
+Every machine samples `/proc` each second of a night, and sends the samples and its node's warnings to `recordings/` in the first machine's `--results`.
+They survive a lost machine and a failed job. `--traces` records each node of one machine and its cores, without network and disks.
+`profile` joins the recordings with each job's trace, and prints a legend last. `--markdown` prints only the phases, in fewer columns.
+
+| Section | Shows |
+|---|---|
+| Phases | When 50%, 90% and all of the workers had finished. Up to the 90%, the share of core time in each kind of thread, and why cores were idle. |
+| Last in a phase | For each worker after the 90%: a fault, the schedule, stolen cores, missed heartbeats, a slower processor, more or longer tasks, or waiting |
+| Rounds | For k-means, the seeding, the first, the typical and the worst round as phases, and the times of all |
+| Tasks, intervals | The ends and the thread time of each kind of task, and the shares over time |
+| Machines | Processor models and their speed, memory, the coordinators' CPU time, and the most frequent warnings |
+
+A phase is the tasks of one stage that end together, apart from those with under 2% of its thread time. Task ends and totals are exact. Shares have the resolution of a sample, and rounds
+that of the trace's merged spans, which the heading states. The export has no trace, so its ends are estimated from CPU time.
