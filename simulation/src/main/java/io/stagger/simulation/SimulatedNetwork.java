@@ -70,6 +70,11 @@ public final class SimulatedNetwork {
     return probeCount;
   }
 
+  /** Returns the number of pairs of a process and a peer to which it has sent a message. */
+  public int countUsedLinks() {
+    return endpoints.values().stream().mapToInt(endpoint -> endpoint.targets.size()).sum();
+  }
+
   /** Sets the range of delays. Each message draws its own, so messages overtake each other. */
   public void setDelay(Duration min, Duration max) {
     minDelayNanos = min.toNanos();
@@ -106,6 +111,7 @@ public final class SimulatedNetwork {
     private final SimulatedProcess process;
     private final Peer peer;
     private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
+    private final Set<Peer> targets = new HashSet<>();
     private Consumer<Peer> exitListener = _ -> {};
     private long sendEndNanos;
 
@@ -133,6 +139,7 @@ public final class SimulatedNetwork {
     public void send(Peer target, Service service, byte[] header, ByteBuffer payload) {
       long byteCount = (long) header.length + payload.remaining();
       Network.checkMessageLength(byteCount);
+      targets.add(target);
       // The copy is made on arrival, so a sender that reuses its buffer too early is caught.
       ByteBuffer view = payload.slice();
       Runnable arrival = () -> deliver(target, service, header, view);

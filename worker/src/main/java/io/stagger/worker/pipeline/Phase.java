@@ -33,6 +33,14 @@ public non-sealed interface Phase extends Step {
     return new long[0];
   }
 
+  /**
+   * Returns whether later phases will probably exchange data between all pairs of workers. Only the
+   * first phase is asked, whose idle workers then open those connections.
+   */
+  default boolean expectsAllPairs() {
+    return false;
+  }
+
   /** Runs {@code task}, and returns its summary. All summaries go to one worker. */
   byte[] runTask(int task, TaskContext context);
 

@@ -216,6 +216,17 @@ class GraphImportStageTest {
     assertThat(fixture.harness.awaitFailure().getMessage()).contains(name, "from 0 to", value);
   }
 
+  @Test
+  void aSmallGraphOnManyWorkersUsesFewPairsOfThem() throws IOException {
+    int workerCount = 100;
+    List<String> lines = createLines(Integer::toString);
+    ImportFixture fixture = new ImportFixture(writeLines("edges", lines), workerCount, 1);
+    fixture.harness.setTaskDuration(_ -> Duration.ofSeconds(1));
+
+    assertThat(fixture.readEdgeLines(fixture.importGraph())).hasSameSizeAs(lines);
+    assertThat(fixture.harness.getNetwork().countUsedLinks()).isLessThan(20 * workerCount);
+  }
+
   /** Returns 40,000 edges among hosts of 50 pages, with duplicates and self-loops. */
   static List<String> createLines(IntFunction<String> formatId) {
     SplittableRandom random = new SplittableRandom(1);

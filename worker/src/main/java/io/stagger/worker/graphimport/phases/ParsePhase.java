@@ -65,6 +65,11 @@ final class ParsePhase implements Phase {
   }
 
   @Override
+  public boolean expectsAllPairs() {
+    return RangePlanner.guessRangeCount(options, inputBytes) >= settings.workerCount();
+  }
+
+  @Override
   public byte[] runTask(int task, TaskContext context) {
     return new SplitEncoder(task, context).encodeSplit();
   }

@@ -50,6 +50,11 @@ public record CheckedPhase(Phase phase, InputListing listing, Function<RowSummar
   }
 
   @Override
+  public boolean expectsAllPairs() {
+    return phase.expectsAllPairs();
+  }
+
+  @Override
   public byte[] runTask(int task, TaskContext context) {
     return phase.runTask(task, context);
   }

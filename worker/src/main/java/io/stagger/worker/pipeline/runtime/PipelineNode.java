@@ -195,7 +195,10 @@ public final class PipelineNode implements FailureDetector.Listener {
     services.detector.setQueueDelay(
         usesReplicas ? silence : silence.plus(age.dividedBy(AGE_DIVISOR)));
     // The first phase exchanges nothing, so its end has time for the handshakes.
-    if (chain.getStepCount() == 1 && age.compareTo(REQUEST_DELAY) > 0 && queue.isIdle()) {
+    if (chain.getStepCount() == 1
+        && age.compareTo(REQUEST_DELAY) > 0
+        && queue.isIdle()
+        && chain.getPhase(0).expectsAllPairs()) {
       fetcher.openConnections();
     }
     if (scheduler != null) {
