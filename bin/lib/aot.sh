@@ -4,13 +4,13 @@
 # The JVM runs a cache's classes although the jars have changed, and tar restores old times.
 describe_installation() {
   echo "$aot_directory $(<"$JAVA_HOME/release")"
-  cksum "${cli_jar%/*}"/stagger-*.jar
+  cksum "${cli_jar%/*}"/stagger-*.jar 2>&1 || true
 }
 
 # is_cache_directory_current DIRECTORY: whether its caches were created, or failed to be, for the
 # present jars, directory and JDK.
 is_cache_directory_current() {
-  [[ -f $1/stamp && -f $cli_jar && $(<"$1/stamp") == "$(describe_installation)" ]]
+  [[ -f $1/stamp && $(<"$1/stamp") == "$installation" ]]
 }
 
 describe_worker_files() {
@@ -24,6 +24,7 @@ has_worker_files() {
 
 # Sets the JVM arguments that select the caches and give workers the Vector API.
 select_aot_options() {
+  installation=$(describe_installation)
   client_aot_option=-Xshare:auto
   coordinator_aot_option=-Xshare:auto
   worker_aot_option=--add-modules=jdk.incubator.vector
@@ -38,55 +39,53 @@ select_aot_options() {
   fi
 }
 
-# Creates the caches of a cluster's workers, coordinators and clients.
+# create_aot_caches KIND: creates the caches of a `cluster`, which are for its workers, coordinators
+# and clients, or the cache of `local`, whose one JVM has all three roles.
 create_aot_caches() {
-  if claim_cache_directory "$aot_directory"; then
-    echo "Recording JVM caches, once for each build. That takes about a minute; STAGGER_SKIP_CDS=1 skips it." >&2
-    create_caches "$aot_directory" train_cluster
+  if needs_caches "$1"; then
+    echo "Recording the JVM caches of kind $1, once for each build. That takes about a minute; STAGGER_SKIP_CDS=1 skips it." >&2
+    (replace_caches "$1")
     select_aot_options
   fi
 }
 
-# Creates the cache of --local, whose one JVM has all three roles.
-create_local_aot_cache() {
-  if claim_cache_directory "$aot_directory/local"; then
-    create_caches "$aot_directory/local" train_local
-  fi
-}
-
-# Does that once this command has ended, since it takes longer than most local jobs.
-schedule_local_aot_cache() {
-  if claim_cache_directory "$aot_directory/local"; then
+# schedule_aot_caches KIND: creates them once this command has ended, so that it does not wait.
+schedule_aot_caches() {
+  if needs_caches "$1"; then
     # Job control gives it a process group of its own, which an interrupt of the command misses.
     set -m
     (
       trap '' HUP
       renice -n 19 -p "$(sh -c 'echo $PPID')" || true
       while kill -0 $$; do sleep 1; done
-      create_caches "$aot_directory/local" train_local
+      replace_caches "$1" --nonblock
     ) </dev/null &>/dev/null &
     set +m
   fi
 }
 
-# claim_cache_directory DIRECTORY: empties and stamps it, unless it is current or read-only.
-claim_cache_directory() {
-  if [[ -n ${STAGGER_SKIP_CDS:-} ]] || is_cache_directory_current "$1" ||
-    ! mkdir -p "$1" 2>/dev/null || [[ ! -w $1 ]]; then
-    return 1
-  fi
-  rm -f "$1"/{checksums,worker.options,*.aot}
-  sync "$1"
-  installation=$(describe_installation)
-  echo "$installation" >"$1/stamp"
+# needs_caches KIND: sets cache_directory, and returns whether that is outdated and writable.
+needs_caches() {
+  cache_directory=$aot_directory
+  if [[ $1 == local ]]; then cache_directory+=/local; fi
+  [[ -z ${STAGGER_SKIP_CDS:-} ]] && ! is_cache_directory_current "$cache_directory" &&
+    mkdir -p "$cache_directory" 2>/dev/null && [[ -w $cache_directory ]]
 }
 
-# create_caches DIRECTORY TRAINING_FUNCTION
-create_caches() {
-  local cache_directory=$1 work_directory=$1/work.$$
-  train_and_assemble "$2" </dev/null >"$cache_directory/log" 2>&1 ||
+# replace_caches KIND [FLOCK_OPTION]: the stamp comes last, so the next command repeats an
+# interrupted run. Call it in a subshell, whose end releases the lock.
+replace_caches() {
+  local work_directory=$cache_directory/work.$$
+  exec 9>"$cache_directory/lock"
+  if command -v flock >/dev/null; then flock "${@:2}" 9 || return 0; fi
+  installation=$(describe_installation)
+  if is_cache_directory_current "$cache_directory"; then return; fi
+  rm -rf "$cache_directory"/{stamp,checksums,worker.options,*.aot,work.*}
+  sync "$cache_directory"
+  train_and_assemble "train_$1" </dev/null >"$cache_directory/log" 2>&1 ||
     echo "That failed; see $cache_directory/log" >&2
   rm -rf "$work_directory"
+  echo "$installation" >"$cache_directory/stamp"
 }
 
 # train_and_assemble TRAINING_FUNCTION: that function must record worker.conf. The caches are

@@ -67,6 +67,7 @@ build_module() {
     ./mvnw -B -q -T 1C -Dlint.skip -Dmaven.test.skip -Dprotobuf.compiler.incremental=$incremental \
       -pl "$1" -am package </dev/null 9>&-
   ) >&2 9>"$STAGGER_HOME/target/build.lock"
+  select_aot_options
 }
 
 # run_java ARGUMENT...: replaces this process with a JVM that has the common options.

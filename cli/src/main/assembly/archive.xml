@@ -21,6 +21,7 @@
       <directory>${project.basedir}/..</directory>
       <outputDirectory/>
       <includes>
+        <include>bin/record-jvm-caches</include>
         <include>bin/stagger</include>
         <include>bin/lib/**</include>
         <include>deploy/**</include>

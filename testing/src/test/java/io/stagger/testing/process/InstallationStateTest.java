@@ -58,6 +58,54 @@ class InstallationStateTest {
   }
 
   @Test
+  void aBuildDeselectsTheCachesOfThePreviousJars() throws IOException {
+    String script =
+        """
+        cp -r "$1/bin" "$2"
+        cd "$2"
+        mkdir -p cli/target/{lib,cds/local}
+        echo 'echo new >cli/target/lib/stagger-cli.jar' >mvnw
+        chmod +x mvnw
+        echo old >cli/target/lib/stagger-cli.jar
+        touch -d 2001-01-01 cli/target/lib/* && touch pom.xml
+        source "$2/bin/lib/java.sh"
+        echo content | tee "$aot_directory"/local/{worker.options,vector.jar} >/dev/null
+        describe_worker_files "$aot_directory/local" >"$aot_directory/local/checksums"
+        describe_installation >"$aot_directory/local/stamp"
+        select_aot_options
+        echo "$local_aot_option"
+        STAGGER_SKIP_BUILD= build_module cli 2>/dev/null
+        echo "$local_aot_option"
+        """;
+
+    assertThat(runBash(script, "").lines())
+        .containsExactly(
+            "@" + directory + "/cli/target/cds/local/worker.options",
+            "--add-modules=jdk.incubator.vector");
+  }
+
+  @Test
+  void aScheduledRecordingFollowsTheCommandAndIsRepeatedAfterAnInterruption() throws IOException {
+    String script =
+        """
+        cp -r "$1/bin" "$2"
+        cd "$2"
+        unset STAGGER_SKIP_CDS
+        mkfifo events
+        prefix="source '$2/bin/lib/java.sh'; train_and_assemble() { echo recording >events; exit; }"
+        bash -c "$prefix; schedule_aot_caches cluster; echo ended"
+        cat events
+        source "$2/bin/lib/java.sh"
+        train_and_assemble() { echo repeated >>runs; }
+        create_aot_caches cluster 2>/dev/null
+        create_aot_caches cluster
+        cat runs
+        """;
+
+    assertThat(runBash(script, "").lines()).containsExactly("ended", "recording", "repeated");
+  }
+
+  @Test
   void aCommandIgnoresACacheWithZeroedPages() throws IOException {
     String script =
         """
