@@ -145,7 +145,9 @@ public final class JobActivity {
 
   public String getWorkerWaitReason() {
     return attempts.values().stream()
-        .flatMap(attempt -> attempt.reports().values().stream())
+        .flatMap(attempt -> attempt.reports().entrySet().stream())
+        .filter(entry -> !detector.getWorker(entry.getKey()).isLost())
+        .map(Map.Entry::getValue)
         .filter(report -> !report.getClosed() && !report.getWaitReason().isEmpty())
         .map(AttemptReport::getWaitReason)
         .findFirst()

@@ -95,6 +95,10 @@ final class WorkerHealth {
     return absence;
   }
 
+  boolean isLost() {
+    return absence == EpisodeKind.EPISODE_KIND_LOST;
+  }
+
   /** Returns the wall time of recent tasks over their processor time, or 0 if that is unknown. */
   double getWallPerCpuTime() {
     return taskCpuNanos > 0 && (wallPerCpuTime == 0 || getSampleMillis() >= MIN_SAMPLE_MILLIS)

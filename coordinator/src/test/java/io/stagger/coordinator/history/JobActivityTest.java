@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobActivityTest {
   private final List<WorkerRecord> records = new ArrayList<>();
@@ -66,7 +65,6 @@ class JobActivityTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a lost worker's report stays", withExceptions = AssertionError.class)
   void dropsTheWaitReasonOfALostWorker() {
     startJob(8);
     reports.get(2).setWaitReason("Cannot read block");
