@@ -55,7 +55,7 @@ last row waits for its fourth worker, and no worker halts. An error elsewhere on
 
 The report of the error needs heap too. When four workers of 96 MiB resumed a job that had been accepted with 160, 2 of 20 workers halted in that report, and two in one
 run of `GraphMemoryTest`, which therefore failed. A reserve of 1 MiB, freed by the error, left 2 halts among 72. Both were in the formatter, which loads locale data,
-so the message no longer uses it.
+so the message no longer uses it. After that, none of 36 halted.
 
 ## The test
 

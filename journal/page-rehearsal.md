@@ -78,3 +78,11 @@ the development machine's disk. Does that graph verify, and how much longer than
 
 **It verifies, in 3.1 times the time:** 134 s against 43 s, in one run each at c7c2d788, with seed 3 and 4 billion links on 16 machines of 4 cores (EPYC family 25). The iterations are
 alike, at 19 and 17 s. The imports took 113 and 25 s. Two phases that send every edge took 56 s, and the job sent 37 bytes an edge against 6.6.
+
+## Third rehearsal
+
+The changes after the night of 256 s concern tails, recovery and fan-out, and loopback shows none of their cost. On 32 machines, with the same share for each:
+
+1. Does the night still verify, and are the tails of the build and of the result's blocks gone, before 250 machines are spent on it?
+2. W2 has never been measured on separate machines against a barrier that is as fast as it can be. What is PageRank's barrier over partial mode, under `rotating`?
+3. With machines really destroyed, do workers with a notice now leave in time, and what do the losses cost?
