@@ -12,6 +12,7 @@ dependencies:
   - pyarrow
   - pydantic
   - pytest
+  - pytest-xdist
   - pyyaml
   - ruff
   - setuptools
