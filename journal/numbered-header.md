@@ -56,6 +56,21 @@ an edge, on the guess that no sample can tell it from one. [first-row-evidence.m
 
 ## Hadoop's Snappy text
 
-The sample `hadoop-snappy-text` has two parts of a sorted edge list, and the first starts with `0,1`. It stays refused, and `--header false` gives its expected ranks (L1 distance 9e-9).
+The sample `hadoop-snappy-text` has two parts of a sorted edge list, and the first starts with `0,1`. It was first refused, and `--header false` gave its expected ranks (L1 distance 9e-9).
 The codec looked like evidence, since pandas cannot write it. But Spark's `textFile(csv).saveAsTextFile(codec)` copies pandas' header into the first part only, which gives the same rows in the same parts.
 Spark's own header for the columns `0` and `1` is in every part, so a single part is ambiguous too. These were reasoned from the writers' behaviour, not run.
+
+### Revision: the parts of one write agree
+
+Those two objections concern other names and a single part. `saveAsTextFile` writes `part-00000.snappy`, while `.csv` in the name comes from the writer of data frames, which puts one header in every part or in none.
+So another part of the same write that has no header and another first row shows that `0,1` is data. `SparkCsvParts` applies that. It uses evidence in another file, and so is no further guess from the same bytes.
+
+| Case | Outcome |
+|---|---|
+| Two parts with rows in one directory, with one UUID in their names or as `part-N.csv.snappy` or `.deflate` | Data, if one of them visibly has no header |
+| Every part starts with `0,1`, or the others are empty | Refused: that is what Spark writes for the header of the columns `0` and `1` |
+| Plain `part-N.csv`, or `part-N.snappy` | Refused: `split`, a loop over pandas' chunks and `saveAsTextFile` leave a header in the first part only |
+| Parts with different UUIDs | Refused: an appending write may have another `header` option |
+
+No message between hosts changed. The ambiguous part yields the schema to the next file, as a file of one line does, and its reader then compares itself with that file.
+A first part of ambiguous words, such as `ann,bob`, does not yield: outside the schema's file a recurring word suffices for data, which would misread a header beside another write's parts. A later part of such words is resolved.

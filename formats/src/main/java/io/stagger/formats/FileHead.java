@@ -33,7 +33,10 @@ public record FileHead(
   /** What the description rests on, from the most to the least reliable. */
   public enum Evidence {
     ROWS,
-    /** A single line of text, which may be a row or a header; or a column without a type. */
+    /**
+     * A line of text that only another file can show to be a row or a header, such as a file's only
+     * line; or a column without a type.
+     */
     ONE_LINE,
     NO_ROWS
   }

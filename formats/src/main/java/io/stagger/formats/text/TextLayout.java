@@ -89,7 +89,30 @@ final class TextLayout {
         sample.isFirstLineUnderlined()
             ? Verdict.HEADER
             : createDetector().classifyRow(!sample.listLeadingComments().isEmpty());
+    if (detected == Verdict.AMBIGUOUS && hasSiblingWithoutHeader()) {
+      return Verdict.DATA;
+    }
     return detected == Verdict.HEADER || options.columnNames().isEmpty() ? detected : Verdict.DATA;
+  }
+
+  private boolean hasSiblingWithoutHeader() {
+    return options.schema() != null
+        && SparkCsvParts.disprovesHeader(
+            options.schema().head(), file.getName(), rows.getFirst().computeHash());
+  }
+
+  /**
+   * Returns whether another part of the same write may show that the first row is data. Only {@code
+   * 0,1,...} qualifies: an ambiguous row of words gets weaker checks outside the schema's file.
+   */
+  private boolean needsSibling() {
+    return verdict == Verdict.AMBIGUOUS
+        && SparkCsvParts.isPart(file.getName())
+        && rows.getFirst().listTexts().equals(listNumberedNames(rows.getFirst().getCount()));
+  }
+
+  private static List<String> listNumberedNames(int columnCount) {
+    return IntStream.range(0, columnCount).mapToObj(Integer::toString).toList();
   }
 
   /** A stated header is the comment above {@code row} if that row has a number. */
@@ -206,7 +229,7 @@ final class TextLayout {
         commentHeader.hasUnknownLabel() ? FileHead.Header.NOTE : FileHead.Header.COMMENT;
     FileHead.Header header = names.isEmpty() ? FileHead.Header.NONE : commentKind;
     FileHead.Evidence evidence =
-        rows.size() == 1 ? FileHead.Evidence.ONE_LINE : FileHead.Evidence.ROWS;
+        rows.size() == 1 || needsSibling() ? FileHead.Evidence.ONE_LINE : FileHead.Evidence.ROWS;
     return new FileHead(
         file.getName(),
         dataRows.isEmpty() ? FileHead.Evidence.NO_ROWS : evidence,
