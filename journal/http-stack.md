@@ -53,3 +53,11 @@ its options, if it has four cores. Medians and ranges of five alternating runs o
 | `cluster status` | 0.57 (0.52-0.61) | 0.58 (0.49-0.61) | 1.31 | 1.63 |
 | `pagerank --cluster` | 0.91 (0.78-1.00) | 0.96 (0.84-1.08) | 1.33 | 1.83 |
 | `pagerank --local` | 1.35 (1.25-1.52) | 1.31 (1.27-1.40) | 8.47 | 7.75 |
+
+## Details of the API
+
+- The Java client retries for only 1 s if every coordinator refuses connections.
+- A lease's `openTime` is the `exportSubmitTime` of a download.
+- Lists of uploaded files count toward the 64 MiB of stored submissions only until their job ends.
+- `DELETE /v1/outputs` waits 3 s for the workers. Of several names of one directory, the highest generation counts.
+- A recorded status above 8 KiB lacks `stages`, `stragglers`, `schemas` and `sideInputs`.

@@ -16,3 +16,21 @@ Parquet 15.9, Arrow 11.0 (9.8 with LZ4, 7.7 with zstd), `.npy` 9.8, JSON Lines 1
 | A vector in a text field needs brackets | `1,5` may be a decimal comma. |
 | Unsupported binary formats are named only once a NUL byte has failed the file | An id such as `ORC` cannot refuse a valid file. |
 | `0,1` at the start of a `.csv.snappy` file stays ambiguous | pandas cannot write that codec, but Spark can write pandas' column names with it. |
+
+## What each format accepts
+
+| Format | Accepted |
+|---|---|
+| `.npy` | A 2-D array of floats, bfloat16 (dtype `V2`), integers or booleans of up to 64 bits, in either byte order and in C or Fortran order |
+| `.fvecs`, `.bvecs`, `.ivecs` | Rows of an int32 length and float32, uint8 or int32 values, little-endian |
+| `.fbin`, `.f16bin` or `.hbin`, `.u8bin`, `.i8bin`, `.ibin` | A uint32 row count and dimension count, then float32, float16, uint8, int8 or int32 values. Correct the row count of a cropped file. |
+| Text | One point a line. A field may hold a vector: `[1.5, 2]`, `[1.5 2.]` or `{1.5,2}`. |
+| JSON Lines, Arrow | One list column, or numeric columns |
+| Parquet | One list column, one column of dense or sparse Spark ML vectors, or numeric columns |
+
+Pages may be uncompressed or use Snappy, zstd, gzip or LZ4_RAW. Ids are strings, binary values, UUIDs, or integers in any numeric type that holds them exactly. Numbers are integer,
+floating-point, decimal or boolean columns. `a.b` names a field of a struct. A null or a malformed sparse vector makes a bad row. Values in directory names, such as `day=3`, are not columns.
+A named index of pandas is the first column of an edge. Indexes in `--columns` refer to the stored order.
+
+In an array, only a first or last column that counts the rows looks like an id. A bad element of a list of targets is one bad row. Parquet outputs have version 1 pages, with plain and dictionary encodings.
+Spark's tuples may have the escapes of Python 3 and JSON. For a SNAP file that starts with `# Undirected graph`, `--comments true` reads only the stored directions.
