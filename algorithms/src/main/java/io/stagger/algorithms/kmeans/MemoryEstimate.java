@@ -44,11 +44,13 @@ final class MemoryEstimate {
   }
 
   /**
-   * Counts a group, its prefixes and its encoding in float32, and the selection of the centroids.
+   * Counts a group, its prefixes and its encoding in float32, the selection of the centroids, and
+   * the deferred survivors.
    */
   static long computeBytesPerThread(SearchShape shape) {
     return FIXED_BYTES_PER_THREAD
-        + 32L * shape.centroidCount()
+        + (32L + (shape.getPrefixLength() > 0 ? shape.getGroupRowCount() / 4 : 0))
+            * shape.centroidCount()
         + 3L * GroupScreen.MAX_GROUP_ROW_COUNT * shape.dimensionCount() * Float.BYTES;
   }
 }

@@ -15,6 +15,9 @@ import java.util.function.IntFunction;
 public final class GroupScreen {
   public static final int MAX_GROUP_ROW_COUNT = 256;
 
+  /** Survivors that are not deferred lower the thresholds, so they wait for no whole batch. */
+  private static final int MIN_IMMEDIATE_COUNT = 12;
+
   final RowBatch rows;
   final ScoreBatch[] batches = new ScoreBatch[MAX_GROUP_ROW_COUNT / WIDTH];
 
@@ -122,7 +125,12 @@ public final class GroupScreen {
   public void screenRange(EncodedCentroids centroids, int fromCentroid, int toCentroid) {
     int toVector = Math.ceilDiv(toCentroid, LANES);
     Arrays.fill(rows.failureMasks, fromCentroid / LANES, toVector, (1 << LANES) - 1);
-    screenSelected(centroids, fromCentroid / LANES, toVector, toCentroid - fromCentroid);
+    if (usesPrefixes && VectorShapes.HAS_COMPRESS) {
+      selectFailures(centroids, fromCentroid / LANES, toVector);
+      screenWithDeferral(centroids, toCentroid - fromCentroid);
+    } else {
+      screenSelected(centroids, fromCentroid / LANES, toVector, toCentroid - fromCentroid);
+    }
   }
 
   /**
@@ -257,9 +265,13 @@ public final class GroupScreen {
     return Objects.requireNonNull(panels[panelIndex].prefix);
   }
 
-  /** Screens the {@code count} centroids in a range of the failure masks. */
-  private void screenSelected(EncodedCentroids centroids, int fromVector, int toVector, int count) {
-    EncodedCentroids first = usesPrefixes ? Objects.requireNonNull(centroids.prefixes) : centroids;
+  /** Returns the encoding that is multiplied first. */
+  private EncodedCentroids getFirstEncoding(EncodedCentroids centroids) {
+    return usesPrefixes ? Objects.requireNonNull(centroids.prefixes) : centroids;
+  }
+
+  /** Selects the centroids in a range of the failure masks. */
+  private void selectFailures(EncodedCentroids centroids, int fromVector, int toVector) {
     float norm = 0;
     float residual = 0;
     for (int index = 0; index < panels.length; index++) {
@@ -267,7 +279,14 @@ public final class GroupScreen {
       norm = Math.max(norm, panel.maxNorm);
       residual = Math.max(residual, panel.maxResidual);
     }
-    VectorBounds.listFailures(rows, first, norm, residual, fromVector, toVector);
+    VectorBounds.listFailures(
+        rows, getFirstEncoding(centroids), norm, residual, fromVector, toVector);
+  }
+
+  /** Screens the {@code count} centroids in a range of the failure masks. */
+  private void screenSelected(EncodedCentroids centroids, int fromVector, int toVector, int count) {
+    EncodedCentroids first = getFirstEncoding(centroids);
+    selectFailures(centroids, fromVector, toVector);
     for (int fromIndex = 0; fromIndex < count; fromIndex += MAX_ROW_COUNT) {
       int rowCount = Math.min(MAX_ROW_COUNT, count - fromIndex);
       first.multiplier.loadRows(first, rows, fromIndex, rowCount);
@@ -307,40 +326,97 @@ public final class GroupScreen {
       ScoreBatch batch = batches[index];
       prefixes.multiplier.multiplyRows(
           prefixes, rows, fromIndex, rowCount, batch.prefixBuffer, rows.productAddress);
-      long negativeRows =
+      batch.addSurvivors(
+          fromIndex,
           VectorGaps.computePrefixGaps(
-              batch, getPrefix(index), fromIndex, rowCount, index, panels.length);
-      for (long mask = negativeRows; mask != 0; mask &= mask - 1) {
-        batch.survivors[batch.survivorCount++] = fromIndex + Long.numberOfTrailingZeros(mask);
+              batch, getPrefix(index), fromIndex, rowCount, index, panels.length));
+    }
+  }
+
+  /** Screens {@code count} selected centroids by their prefixes, and computes no gaps. */
+  private void screenWithDeferral(EncodedCentroids centroids, int count) {
+    EncodedCentroids prefixes = getFirstEncoding(centroids);
+    for (int index = 0; index < panels.length; index++) {
+      Arrays.fill(batches[index].getDeferred().minScores, Float.POSITIVE_INFINITY);
+    }
+    for (int fromIndex = 0; fromIndex < count; fromIndex += MAX_ROW_COUNT) {
+      int rowCount = Math.min(MAX_ROW_COUNT, count - fromIndex);
+      prefixes.multiplier.loadRows(prefixes, rows, fromIndex, rowCount);
+      boolean isFlushDue = fromIndex + rowCount == count;
+      for (int index = 0; index < panels.length; index++) {
+        ScoreBatch batch = batches[index];
+        prefixes.multiplier.multiplyRows(
+            prefixes, rows, fromIndex, rowCount, batch.prefixBuffer, rows.productAddress);
+        batch.addSurvivors(
+            fromIndex, VectorSurvivors.deferRows(batch, getPrefix(index), fromIndex, rowCount));
+        isFlushDue |= batch.getDeferred().isFull();
       }
+      screenSurvivors(centroids, isFlushDue ? 1 : MIN_IMMEDIATE_COUNT);
+      if (isFlushDue) {
+        screenDeferred(centroids);
+      }
+    }
+  }
+
+  /** The panels advance together, so that a centroid which several need is still in the cache. */
+  private void screenDeferred(EncodedCentroids centroids) {
+    for (int index = 0; index < panels.length; index++) {
+      VectorSurvivors.filterEntries(batches[index].getDeferred(), batches[index].thresholds);
+    }
+    int[] positions = new int[panels.length];
+    while (true) {
+      int nextPanel = -1;
+      int minIndex = Integer.MAX_VALUE;
+      for (int index = 0; index < panels.length; index++) {
+        DeferredSurvivors deferred = batches[index].getDeferred();
+        if (positions[index] < deferred.survivorCount
+            && deferred.indexes[positions[index]] < minIndex) {
+          minIndex = deferred.indexes[positions[index]];
+          nextPanel = index;
+        }
+      }
+      if (nextPanel < 0) {
+        return;
+      }
+      DeferredSurvivors deferred = batches[nextPanel].getDeferred();
+      int rowCount = Math.min(MAX_ROW_COUNT, deferred.survivorCount - positions[nextPanel]);
+      screenWholeVectors(centroids, nextPanel, deferred.indexes, positions[nextPanel], rowCount);
+      positions[nextPanel] += rowCount;
     }
   }
 
   /** Multiplies the whole vectors of each panel's survivors, while it has {@code minCount}. */
   private void screenSurvivors(EncodedCentroids centroids, int minCount) {
-    int spareIndex = rows.spareIndex;
     for (int index = 0; index < panels.length; index++) {
       ScoreBatch batch = batches[index];
-      Panel panel = panels[index];
       while (batch.survivorCount >= minCount) {
         int rowCount = Math.min(MAX_ROW_COUNT, batch.survivorCount);
-        for (int row = 0; row < rowCount; row++) {
-          int centroid = rows.selected[batch.survivors[row]];
-          rows.selected[spareIndex + row] = centroid;
-          rows.factors[spareIndex + row] = centroids.factors[centroid];
-          rows.bases[spareIndex + row] =
-              centroids.computeBase(centroid, panel.maxNorm, panel.maxResidual);
-        }
-        centroids.multiplier.loadRows(centroids, rows, spareIndex, rowCount);
-        screenPanel(centroids, index, spareIndex, rowCount, 0, 1);
+        screenWholeVectors(centroids, index, batch.survivors, 0, rowCount);
         for (int row = 0; row < rowCount; row++) {
           int survivor = batch.survivors[row];
-          rows.gapBits[survivor] = Math.min(rows.gapBits[survivor], rows.gapBits[spareIndex + row]);
+          rows.gapBits[survivor] =
+              Math.min(rows.gapBits[survivor], rows.gapBits[rows.spareIndex + row]);
         }
-        survivorCount += rowCount;
         batch.survivorCount -= rowCount;
         System.arraycopy(batch.survivors, rowCount, batch.survivors, 0, batch.survivorCount);
       }
     }
+  }
+
+  /** Screens the selected centroids {@code indexes[offset...]} as the spare batch. */
+  private void screenWholeVectors(
+      EncodedCentroids centroids, int panelIndex, int[] indexes, int offset, int rowCount) {
+    int spareIndex = rows.spareIndex;
+    Panel panel = panels[panelIndex];
+    for (int row = 0; row < rowCount; row++) {
+      int centroid = rows.selected[indexes[offset + row]];
+      rows.selected[spareIndex + row] = centroid;
+      rows.factors[spareIndex + row] = centroids.factors[centroid];
+      rows.bases[spareIndex + row] =
+          centroids.computeBase(centroid, panel.maxNorm, panel.maxResidual);
+    }
+    centroids.multiplier.loadRows(centroids, rows, spareIndex, rowCount);
+    screenPanel(centroids, panelIndex, spareIndex, rowCount, 0, 1);
+    survivorCount += rowCount;
   }
 }

@@ -4,6 +4,7 @@ import static io.stagger.algorithms.kmeans.kernel.Multiplier.MAX_ROW_COUNT;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The candidates of one panel of a {@link GroupScreen}. Not thread-safe.
@@ -41,12 +42,27 @@ public final class ScoreBatch {
 
   private final PanelBuffer remainderBuffer;
   private final int[] candidateRows = new int[MAX_ROW_COUNT + 1];
+  private @Nullable DeferredSurvivors deferred;
 
   ScoreBatch(RowBatch rows, PanelBuffer remainderBuffer, int dimensionCount) {
     this.rows = rows;
     this.remainderBuffer = remainderBuffer;
     buffer = new PanelBuffer(dimensionCount);
     prefixBuffer = new PanelBuffer(dimensionCount / 2);
+  }
+
+  /** Appends the selected centroid {@code fromIndex + i} for each bit i of {@code rowMask}. */
+  void addSurvivors(int fromIndex, long rowMask) {
+    for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+      survivors[survivorCount++] = fromIndex + Long.numberOfTrailingZeros(mask);
+    }
+  }
+
+  DeferredSurvivors getDeferred() {
+    if (deferred == null) {
+      deferred = new DeferredSurvivors(rows.spareIndex);
+    }
+    return deferred;
   }
 
   /** Makes room for the candidates among one batch of rows. */
