@@ -88,6 +88,9 @@ class GroupBoundsTest {
         workers.get(owner ^ 1).observeModel(round, model);
       }
       var centroids = KMeansFixture.createCentroids(model);
+      if (round % 2 == 0) {
+        workers.get(owner).context.prepareIndex(round, centroids);
+      }
       search.updateLabels(round, centroids, round < 2 ? Pruning.PRESORTED : Pruning.SORTED);
       if (round % 3 > 0) {
         search.renewExpiringBounds(round, centroids);
@@ -95,6 +98,12 @@ class GroupBoundsTest {
 
       assertThat(search.getLabels()).isEqualTo(computeExpectedLabels(points, model));
       model = moveCentroids(model, points, random);
+    }
+    // Without bounds, the survivors of prefixes are deferred.
+    for (Worker worker : workers) {
+      PartitionSearch unpruned = worker.createSearch();
+      unpruned.updateLabels(roundCount, KMeansFixture.createCentroids(model), Pruning.OFF);
+      assertThat(unpruned.getLabels()).isEqualTo(computeExpectedLabels(points, model));
     }
   }
 

@@ -4,6 +4,9 @@ import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Centroids as the rows of a product, with the terms of their scores. Each is encoded once. */
@@ -109,20 +112,75 @@ public final class EncodedCentroids {
 
   /** Encodes a range of the row-major {@code values}. Threads may encode different ranges. */
   public void encodeRange(float[] values, int fromIndex, int toIndex, PanelEncoder encoder) {
-    Panel panel = new Panel(multiplier, hasRemainders, projection);
-    for (int first = fromIndex; first < toIndex; first += WIDTH) {
-      encoder.setColumns(values, first, toIndex - first);
-      encoder.encodePanel(multiplier, true, panel);
-      for (int column = 0; column < Math.min(WIDTH, toIndex - first); column++) {
-        copyColumn(panel, column, first + column);
+    encodeRows(values, IntStream.range(fromIndex, toIndex).toArray(), encoder);
+  }
+
+  /**
+   * Is {@link #encodeRange}, but copies the centroids that equal their {@code previousValues} from
+   * {@code previous}: a complete encoding with the same multiplier, projection and origin.
+   */
+  public void updateRange(
+      float[] values,
+      float[] previousValues,
+      EncodedCentroids previous,
+      int fromIndex,
+      int toIndex,
+      PanelEncoder encoder) {
+    int dimensionCount = values.length / capacity;
+    int[] changed = new int[toIndex - fromIndex];
+    int changedCount = 0;
+    for (int centroid = fromIndex; centroid < toIndex; centroid++) {
+      int start = centroid * dimensionCount;
+      int end = start + dimensionCount;
+      if (Arrays.equals(values, start, end, previousValues, start, end)) {
+        copyCentroid(previous, centroid);
+      } else {
+        changed[changedCount++] = centroid;
       }
     }
+    encodeRows(values, Arrays.copyOf(changed, changedCount), encoder);
   }
 
   /** Returns |c|^2 less the error of its scores, which {@link VectorScores} derives. */
   float computeBase(int centroid, float maxNorm, float maxResidual) {
     return squaredNorms[centroid]
         - 2 * (maxResidual * norms[centroid] + maxNorm * residuals[centroid]);
+  }
+
+  private void encodeRows(float[] values, int[] centroids, PanelEncoder encoder) {
+    Panel panel = new Panel(multiplier, hasRemainders, projection);
+    for (int index = 0; index < centroids.length; index += WIDTH) {
+      int first = index;
+      int count = Math.min(WIDTH, centroids.length - first);
+      encoder.setColumns(values, column -> centroids[first + Math.min(column, count - 1)]);
+      encoder.encodePanel(multiplier, true, panel);
+      for (int column = 0; column < count; column++) {
+        copyColumn(panel, column, centroids[first + column]);
+      }
+    }
+  }
+
+  private void copyCentroid(EncodedCentroids source, int centroid) {
+    if (multiplier instanceof VectorInt8Multiplier) {
+      long rowBytes = (long) rowLength * Integer.BYTES;
+      for (int row = centroid; row < capacity * (hasRemainders ? 2 : 1); row += capacity) {
+        MemorySegment.copy(source.digits, row * rowBytes, digits, row * rowBytes, rowBytes);
+      }
+    } else if (multiplier instanceof VectorPackedMultiplier) {
+      packedRows[centroid] = source.packedRows[centroid];
+    } else {
+      int offset = centroid * rowLength;
+      System.arraycopy(source.floatWords, offset, floatWords, offset, rowLength);
+    }
+    remainderFactors[centroid] = source.remainderFactors[centroid];
+    remainderResiduals[centroid] = source.remainderResiduals[centroid];
+    squaredNorms[centroid] = source.squaredNorms[centroid];
+    factors[centroid] = source.factors[centroid];
+    norms[centroid] = source.norms[centroid];
+    residuals[centroid] = source.residuals[centroid];
+    if (prefixes != null) {
+      prefixes.copyCentroid(Objects.requireNonNull(source.prefixes), centroid);
+    }
   }
 
   private void copyColumn(Panel panel, int column, int centroid) {

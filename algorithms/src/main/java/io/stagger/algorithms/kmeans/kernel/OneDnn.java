@@ -25,6 +25,7 @@ final class OneDnn {
   /** The words in one row of an AMX tile. */
   static final int TILE_WORD_COUNT = 16;
 
+  private static final int F32 = 3;
   private static final int S8 = 5;
   private static final int U8 = 6;
   private static final int STRIDED_BATCH = 3;
@@ -90,6 +91,16 @@ final class OneDnn {
    * by a {@link Panel} of int8. The kernel is thread-safe, and is never freed.
    */
   static Kernel createKernel(long rowCount, long rowStride, long dimensionCount) {
+    return generateKernel(U8, S8, rowCount, rowStride, dimensionCount);
+  }
+
+  /** Is {@link #createKernel} for float32, with {@code rowStride} in values. Needs no tiles. */
+  static long createFloatKernel(long rowCount, long rowStride, long dimensionCount) {
+    return generateKernel(F32, F32, rowCount, rowStride, dimensionCount).address();
+  }
+
+  private static Kernel generateKernel(
+      int rowType, int panelType, long rowCount, long rowStride, long dimensionCount) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment descriptor = arena.allocate(DESCRIPTOR_BYTES, 64);
       MemorySegment strides = arena.allocate(JAVA_LONG, 2);
@@ -100,8 +111,8 @@ final class OneDnn {
           descriptor,
           0,
           STRIDED_BATCH,
-          U8,
-          S8,
+          rowType,
+          panelType,
           false,
           false,
           ROW_MAJOR,
@@ -118,7 +129,7 @@ final class OneDnn {
       callFunction(FINALIZE_DESCRIPTOR, descriptor);
       callFunction(CREATE_KERNEL, kernel, descriptor);
       MemorySegment tileConfiguration = Arena.global().allocate(TILE_CONFIGURATION_BYTES, 64);
-      if (USES_TILES) {
+      if (USES_TILES && rowType == U8) {
         callFunction(INITIALIZE_TILES, descriptor, tileConfiguration);
       }
       return new Kernel(kernel.get(JAVA_LONG, 0), tileConfiguration);

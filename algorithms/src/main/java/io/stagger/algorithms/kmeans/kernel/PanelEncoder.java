@@ -2,6 +2,8 @@ package io.stagger.algorithms.kmeans.kernel;
 
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 
+import java.lang.foreign.MemorySegment;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,9 @@ public final class PanelEncoder {
 
   /** Coordinate i of a column is at {@code i * WIDTH + column}. Zeros fill the last words. */
   final float[] coordinates;
+
+  /** The memory of a {@link NativeProjector}, if this encodes prefixes. */
+  @Nullable MemorySegment projectionBuffer;
 
   private final float roundingMargin;
   private final float scale;
@@ -46,15 +51,17 @@ public final class PanelEncoder {
     }
   }
 
-  /**
-   * Loads up to {@code rowCount} consecutive rows, and repeats the last. It fills a few cache lines
-   * at a time so that they stay in L1.
-   */
+  /** Loads up to {@code rowCount} consecutive rows, and repeats the last. */
   void setColumns(float[] values, int firstRow, int rowCount) {
+    setColumns(values, column -> firstRow + Math.min(column, rowCount - 1));
+  }
+
+  /** Loads a row for each column. It fills a few cache lines at a time so that they stay in L1. */
+  void setColumns(float[] values, IntUnaryOperator rowByColumn) {
     for (int start = 0; start < origin.length; start += BLOCK_DIMENSION_COUNT) {
       int end = Math.min(origin.length, start + BLOCK_DIMENSION_COUNT);
       for (int column = 0; column < WIDTH; column++) {
-        int offset = (firstRow + Math.min(column, rowCount - 1)) * origin.length;
+        int offset = rowByColumn.applyAsInt(column) * origin.length;
         for (int dimension = start; dimension < end; dimension++) {
           coordinates[dimension * WIDTH + column] = values[offset + dimension];
         }
@@ -95,7 +102,11 @@ public final class PanelEncoder {
     int lastOffset = origin.length * WIDTH - blockLength;
     for (int offset = 0; offset <= lastOffset; offset += Math.max(1, lastOffset)) {
       VectorColumns.flipSigns(coordinates);
-      for (int length = WIDTH; length < blockLength; length *= 2) {
+      int length = WIDTH;
+      for (; 8 * length <= blockLength; length *= 8) {
+        VectorColumns.rotateOctets(coordinates, offset, blockLength, length);
+      }
+      for (; length < blockLength; length *= 2) {
         VectorColumns.rotatePairs(coordinates, offset, blockLength, length);
       }
     }

@@ -3,6 +3,7 @@ package io.stagger.algorithms.kmeans.kernel;
 import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps a vector v to a short <em>prefix</em>, whose products bound those of whole vectors.
@@ -30,6 +31,9 @@ public final class Projection {
   /** The rows of P, and one of zeros. */
   private final float[] matrix;
 
+  /** Null if the multiplier does not use oneDNN. */
+  private final @Nullable NativeProjector nativeProjector;
+
   private final int dimensionCount;
   private final float margin;
 
@@ -51,6 +55,10 @@ public final class Projection {
         matrix[row * dimensionCount + dimension] = axes[row][dimension] * factor;
       }
     }
+    nativeProjector =
+        multiplier instanceof VectorInt8Multiplier
+            ? new NativeProjector(matrix, dimensionCount)
+            : null;
   }
 
   /**
@@ -61,7 +69,14 @@ public final class Projection {
       float[] coordinates, boolean isRow, Panel target, Panel prefix, PanelEncoder prefixEncoder) {
     float[] projected = prefixEncoder.coordinates;
     float[] squares = prefix.squaredNorms;
-    VectorProjection.projectColumns(coordinates, dimensionCount, matrix, projected);
+    if (nativeProjector == null) {
+      VectorProjection.projectColumns(coordinates, dimensionCount, matrix, projected);
+    } else {
+      if (prefixEncoder.projectionBuffer == null) {
+        prefixEncoder.projectionBuffer = nativeProjector.allocateBuffer();
+      }
+      nativeProjector.projectColumns(coordinates, projected, prefixEncoder.projectionBuffer);
+    }
     VectorProjection.sumSquares(projected, length, squares);
     for (int column = 0; column < WIDTH; column++) {
       float norm = target.norms[column];

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CentroidIndex {
   private static final int NORM_SAMPLE_SIZE = 31;
-  private static final int CHUNK_SIZE = 128;
+  private static final int CHUNK_SIZE = 256;
 
   final long modelId;
   final Centroids centroids;
@@ -36,6 +36,9 @@ final class CentroidIndex {
 
   /** The running searches. Guarded by the {@link SearchContext}. */
   int userCount;
+
+  /** The threads that are copying unchanged centroids from an encoding to the next index. */
+  private int pinCount;
 
   private record Encoding(EncodedCentroids centroids, SharedTask task) {}
 
@@ -107,19 +110,45 @@ final class CentroidIndex {
                       createTask()));
       retiredEncoding = null;
     }
-    encoding
-        .task()
-        .completeChunks(chunk ->
-            encoding
-                .centroids()
-                .encodeRange(
-                    centroids.getValues(), chunk * CHUNK_SIZE, getChunkEnd(chunk), encoder));
+    CentroidIndex start = previous;
+    EncodedCentroids source = start == null ? null : start.pinEncoding(multiplier);
+    EncodedCentroids target = encoding.centroids();
+    float[] values = centroids.getValues();
+    if (start == null || source == null) {
+      encoding
+          .task()
+          .completeChunks(
+              chunk -> target.encodeRange(values, chunk * CHUNK_SIZE, getChunkEnd(chunk), encoder));
+    } else {
+      float[] startValues = start.centroids.getValues();
+      encoding
+          .task()
+          .completeChunks(chunk ->
+              target.updateRange(
+                  values, startValues, source, chunk * CHUNK_SIZE, getChunkEnd(chunk), encoder));
+      start.unpinEncoding();
+    }
+    return target;
+  }
+
+  /** Gives up an encoding, unless the next index is copying from one. No search may be using it. */
+  synchronized @Nullable EncodedCentroids retireEncoding(Multiplier multiplier) {
+    Encoding encoding = pinCount == 0 ? encodings.remove(multiplier) : null;
+    return encoding == null ? null : encoding.centroids();
+  }
+
+  /** Returns a complete encoding, which is not retired before {@link #unpinEncoding}, or null. */
+  private synchronized @Nullable EncodedCentroids pinEncoding(Multiplier multiplier) {
+    Encoding encoding = encodings.get(multiplier);
+    if (encoding == null || !encoding.task().isComplete()) {
+      return null;
+    }
+    pinCount++;
     return encoding.centroids();
   }
 
-  synchronized @Nullable EncodedCentroids findEncoding(Multiplier multiplier) {
-    Encoding encoding = encodings.get(multiplier);
-    return encoding == null ? null : encoding.centroids();
+  private synchronized void unpinEncoding() {
+    pinCount--;
   }
 
   private SharedTask createTask() {

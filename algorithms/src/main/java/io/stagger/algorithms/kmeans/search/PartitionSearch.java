@@ -239,7 +239,7 @@ public final class PartitionSearch {
   }
 
   private boolean hasRemainders() {
-    return multiplier.hasRemainder() && context.shape.hasRemainders();
+    return context.hasRemainders(multiplier);
   }
 
   private boolean canEncodeRemainders() {

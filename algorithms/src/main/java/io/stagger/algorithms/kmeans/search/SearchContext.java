@@ -74,15 +74,46 @@ public final class SearchContext {
     idleScratch.clear();
   }
 
+  /**
+   * Computes the index of a pruned search, together with the other threads that call this. Does
+   * nothing before the first search, which may have to start with an earlier model.
+   */
+  public void prepareIndex(long modelId, Centroids centroids) {
+    CentroidIndex index;
+    synchronized (this) {
+      if (indexes.isEmpty()) {
+        return;
+      }
+      index = acquireIndex(modelId, centroids, true);
+    }
+    SearchScratch scratch = acquireScratch();
+    index.getEncoding(
+        fastestMultiplier,
+        hasRemainders(fastestMultiplier),
+        findProjection(fastestMultiplier),
+        scratch.encoder());
+    index.getDrifts();
+    releaseScratch(scratch);
+    releaseIndex(index);
+  }
+
+  boolean hasRemainders(Multiplier multiplier) {
+    return multiplier.hasRemainder() && shape.hasRemainders();
+  }
+
   /** A new index that {@code hasHistory} continues the drifts of the latest earlier model. */
   synchronized CentroidIndex acquireIndex(
       long modelId, Centroids centroids, boolean hasHistory, PointRows rows) {
+    chooseOrigin(rows);
+    return acquireIndex(modelId, centroids, hasHistory);
+  }
+
+  private CentroidIndex acquireIndex(long modelId, Centroids centroids, boolean hasHistory) {
     CentroidIndex index =
         indexes.stream().filter(cached -> cached.modelId == modelId).findAny().orElse(null);
     if (index != null) {
       indexes.remove(index);
     } else {
-      chooseOrigin(rows);
       chooseProjection(centroids);
       CentroidIndex previous =
           indexes.stream()
@@ -93,7 +124,7 @@ public final class SearchContext {
       if (indexes.size() == MAX_INDEX_COUNT) {
         CentroidIndex evicted =
             indexes.getLast().equals(previous) ? indexes.removeFirst() : indexes.removeLast();
-        retired = evicted.userCount == 0 ? evicted.findEncoding(fastestMultiplier) : null;
+        retired = evicted.userCount == 0 ? evicted.retireEncoding(fastestMultiplier) : null;
       }
       index =
           new CentroidIndex(
@@ -150,6 +181,10 @@ public final class SearchContext {
 
   synchronized SearchScratch acquireScratch(PointRows rows) {
     chooseOrigin(rows);
+    return acquireScratch();
+  }
+
+  private synchronized SearchScratch acquireScratch() {
     if (!idleScratch.isEmpty()) {
       return idleScratch.pop();
     }

@@ -15,6 +15,10 @@ final class SharedTask {
     this.chunkCount = chunkCount;
   }
 
+  boolean isComplete() {
+    return completedCount.get() == chunkCount;
+  }
+
   /** Runs {@code body} on unclaimed chunks, and then waits for those of other threads. */
   void completeChunks(IntConsumer body) {
     try {
