@@ -72,6 +72,19 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
     return context.shape.transfersBounds();
   }
 
+  /** The index of a small model takes less time than one map. */
+  @Override
+  public boolean preparesModel(KMeansModel model) {
+    return preparesNextMap() && model instanceof Lloyd lloyd && lloyd.updateCount() > 0;
+  }
+
+  @Override
+  public void prepareModel(KMeansModel model) {
+    if (model instanceof Lloyd lloyd) {
+      context.search.prepareIndex(lloyd.computeId(), lloyd.centroids());
+    }
+  }
+
   /** With a small model, a renewal would mostly load panels and test bounds a second time. */
   @Override
   public boolean preparesNextMap() {

@@ -35,6 +35,18 @@ public interface ShardedRoundJob<M> extends ExactRoundJob<M> {
     return true;
   }
 
+  /** Returns whether the round of {@code model} should start with {@link #prepareModel}. */
+  default boolean preparesModel(M model) {
+    return false;
+  }
+
+  /**
+   * Computes what all maps of {@code model} share on this worker, such as an index. Other workers
+   * can take this worker's rows meanwhile. The runtime calls it on all free compute threads at
+   * once, and each call must return only when the work is complete. It may also skip the calls.
+   */
+  default void prepareModel(M model) {}
+
   /** Returns whether idle threads should call {@link PartitionMapper#prepareNextMap}. */
   default boolean preparesNextMap() {
     return false;

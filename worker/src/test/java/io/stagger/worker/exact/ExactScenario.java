@@ -73,6 +73,9 @@ final class ExactScenario {
 
   static final String REBUILD_COST_LIMIT = "a moved slice's cache is rebuilt instead of sent";
 
+  /** The time to prepare a model, about half of a worker's maps. */
+  static final Duration MODEL_PREPARATION_TIME = Duration.ofMillis(100);
+
   /** The time to decode a moved slice's whole cache and to map with it. */
   private static final long WHOLE_CACHE_RESTORE_MICROS = 4_000;
 
@@ -117,6 +120,7 @@ final class ExactScenario {
       long meanMicros =
           switch (name) {
             case "map" -> 3_000;
+            case "prepare model" -> MODEL_PREPARATION_TIME.toNanos() / 1000;
             case "rebuild" -> rebuildMicros;
             case "encode states" -> encodeStatesMicros;
 

@@ -44,6 +44,9 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
   /** The calls of {@link PartitionMapper#prepareNextMap}. */
   int preparationCount;
 
+  /** The result of {@link #preparesModel}. */
+  boolean preparesModels;
+
   private final HashChainJob job;
   private final long sumBytes;
   private final int partCount;
@@ -57,6 +60,11 @@ final class ShardedHashChainJob implements ShardedRoundJob<Model> {
   @Override
   public long estimateSumBytes() {
     return sumBytes;
+  }
+
+  @Override
+  public boolean preparesModel(Model model) {
+    return preparesModels;
   }
 
   @Override

@@ -23,6 +23,11 @@ final class RunningMaps {
     this.threadCount = threadCount;
   }
 
+  /** Returns the remaining time of a task that has run for {@code elapsedNanos}. */
+  static double estimateTaskRemainder(double usualNanos, double elapsedNanos) {
+    return Math.max(usualNanos - elapsedNanos, MIN_REMAINING_SHARE * usualNanos);
+  }
+
   void addTask(int slice, MapKind kind) {
     tasksBySlice.put(slice, new Task(kind, clock.getAsLong()));
   }
@@ -49,7 +54,7 @@ final class RunningMaps {
     for (Task task : tasksBySlice.values()) {
       double usualNanos = times.estimateNanos(task.kind());
       double elapsedNanos = (double) (clock.getAsLong() - task.startNanos());
-      freeNanos[thread++] = Math.max(usualNanos - elapsedNanos, MIN_REMAINING_SHARE * usualNanos);
+      freeNanos[thread++] = estimateTaskRemainder(usualNanos, elapsedNanos);
     }
     Arrays.sort(freeNanos);
     double endNanos = freeNanos[threadCount - 1];

@@ -53,6 +53,7 @@ public final class SliceScheduler<M> {
   private final Listener listener;
   private final SliceTimes times;
   private final RunningMaps running;
+  private final ModelPreparer<M> modelPreparer;
   private final StreamPolicy streamPolicy;
 
   /**
@@ -105,6 +106,7 @@ public final class SliceScheduler<M> {
     this.listener = listener;
     times = new SliceTimes(firstState.job().transfersWholeCache());
     running = new RunningMaps(clock, times, executor.getThreadCount());
+    modelPreparer = new ModelPreparer<>(clock, executor);
     streamPolicy = new StreamPolicy(firstState.job().estimateSumBytes());
   }
 
@@ -113,6 +115,7 @@ public final class SliceScheduler<M> {
     state = next;
     generation++;
     running.clear();
+    modelPreparer.startRound(next);
     hasSealedBatch = false;
     ownedBatch = new SliceBatch(false, rowPool.createTable());
     mergedBackups = new MergedBackups();
@@ -144,6 +147,16 @@ public final class SliceScheduler<M> {
 
   public void startTasks() {
     while (taskCount < executor.getThreadCount()) {
+      if (modelPreparer.isPending()) {
+        taskCount++;
+        modelPreparer.startTask(
+            state,
+            () -> {
+              taskCount--;
+              listener.onProgress();
+            });
+        continue;
+      }
       Slice<M> slice = removeNextSlice();
       if (slice == null) {
         return;
@@ -183,7 +196,7 @@ public final class SliceScheduler<M> {
     return store.streamRemoteSlices().map(ownership::getOwner).distinct();
   }
 
-  /** Returns whether no work is left in this round. */
+  /** Returns whether no map is left in this round. */
   public boolean isWaiting() {
     return pendingByPartition.isEmpty() && running.isEmpty();
   }
@@ -193,7 +206,8 @@ public final class SliceScheduler<M> {
     for (MapKind kind : MapKind.values()) {
       pendingNanos += pendingCounts.getOrDefault(kind, 0) * times.estimateNanos(kind);
     }
-    return running.estimateRemainingNanos(countPendingSlices(), pendingNanos);
+    return modelPreparer.estimateRemainingNanos()
+        + running.estimateRemainingNanos(countPendingSlices(), pendingNanos);
   }
 
   /** Returns how much longer this round would take without the caches of its slices. */
