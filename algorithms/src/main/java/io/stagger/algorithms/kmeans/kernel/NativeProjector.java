@@ -25,7 +25,7 @@ final class NativeProjector {
 
   NativeProjector(float[] rowMajorMatrix, int dimensionCount) {
     shape = new Shape(rowMajorMatrix.length / dimensionCount, dimensionCount);
-    long rowStride = dimensionCount + PADDING_COUNT;
+    long rowStride = (long) dimensionCount + PADDING_COUNT;
     matrix = Arena.ofAuto().allocate(shape.rowCount * rowStride * Float.BYTES, 64);
     for (int row = 0; row < shape.rowCount; row++) {
       MemorySegment.copy(
@@ -49,9 +49,12 @@ final class NativeProjector {
   void projectColumns(float[] source, float[] target, MemorySegment buffer) {
     long targetOffset = shape.dimensionCount * ROW_BYTES;
     MemorySegment.copy(source, 0, buffer, JAVA_FLOAT, 0, shape.dimensionCount * WIDTH);
-    OneDnn.executeKernel(
-        kernel, matrix.address(), buffer.address(), buffer.address() + targetOffset, 0);
+    try {
+      OneDnn.executeKernel(
+          kernel, matrix.address(), buffer.address(), buffer.address() + targetOffset, 0);
+    } finally {
+      Reference.reachabilityFence(matrix);
+    }
     MemorySegment.copy(buffer, JAVA_FLOAT, targetOffset, target, 0, shape.rowCount * WIDTH);
-    Reference.reachabilityFence(matrix);
   }
 }
