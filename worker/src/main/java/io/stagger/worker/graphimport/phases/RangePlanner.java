@@ -39,8 +39,11 @@ final class RangePlanner {
 
   private static final long PAIR_BYTES = 64 << 10;
 
-  /** Two workers that share less spend longer on their connection than on their tasks. */
-  private static final long MIN_WORKER_PAIR_BYTES = 32 << 10;
+  /**
+   * Every range exchanges ids with every other. Among more workers than this, a task below {@link
+   * #EFFICIENT_TASK_BYTES} takes less time than the handshakes of its worker.
+   */
+  private static final int MAX_SMALL_RANGE_WORKER_COUNT = 32;
 
   /** A guess for use before parsing. The true value is from 1 for URLs to 13 for zstd. */
   private static final int MEMORY_PER_INPUT_BYTE = 4;
@@ -198,8 +201,7 @@ final class RangePlanner {
     long parallelCount =
         Math.min((long) RANGES_PER_THREAD * settings.threadCount(), totalBytes / MIN_RANGE_BYTES);
     long count = Math.max(parallelCount, totalBytes / computeEfficientBytes(totalBytes));
-    // Every range exchanges ids with every other, so fewer ranges than workers save connections.
-    long maxWorkerCount = (long) Math.sqrt((double) totalBytes / MIN_WORKER_PAIR_BYTES);
+    long maxWorkerCount = Math.max(MAX_SMALL_RANGE_WORKER_COUNT, totalBytes / EFFICIENT_TASK_BYTES);
     return options.roundTaskCount(
         maxWorkerCount < settings.workerCount() ? Math.min(count, maxWorkerCount) : count,
         Math.ceilDiv(totalBytes, settings.taskMemoryBytes()));
