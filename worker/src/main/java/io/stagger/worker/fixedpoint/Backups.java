@@ -9,13 +9,15 @@ import java.util.Arrays;
 
 /**
  * Copies a unit's values to its other holder, from which a takeover starts. The values change
- * fastest at first, so the work between two copies doubles, up to a limit.
+ * fastest at first, so the work between two copies doubles, up to a limit. Each loss halves that
+ * limit, so frequent losses cannot undo all progress.
  */
 final class Backups {
   /** In dense tasks. */
   static final double FIRST_BACKUP_WORK = 3;
 
   private static final double MAX_BACKUP_INTERVAL = 16;
+  private static final double MIN_BACKUP_INTERVAL = 1;
 
   /** Encoded values. */
   record Content(ByteBuffer payload, boolean isFloat32) {}
@@ -24,6 +26,11 @@ final class Backups {
 
   static boolean isDue(HeldUnit unit) {
     return unit.work >= unit.backupWork;
+  }
+
+  /** Makes a backup due at the next task. */
+  static void requestBackup(HeldUnit unit) {
+    unit.backupWork = unit.work;
   }
 
   /** Runs in a task. Only a linear job accepts values that it has never computed. */
@@ -53,7 +60,11 @@ final class Backups {
   }
 
   static void sendBackup(Links links, HeldUnit unit, Content content) {
-    unit.backupWork = unit.work + Math.clamp(unit.work, FIRST_BACKUP_WORK, MAX_BACKUP_INTERVAL);
+    double maxInterval =
+        Math.max(
+            MIN_BACKUP_INTERVAL,
+            Math.scalb(MAX_BACKUP_INTERVAL, -links.getEpoch().getProgress().getLossCount()));
+    unit.backupWork = unit.work + Math.min(Math.max(unit.work, FIRST_BACKUP_WORK), maxInterval);
     unit.isSendingBackup = true;
     Backup.Builder backup =
         Backup.newBuilder().setUnit(unit.index).setIsFloat32(content.isFloat32());

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * Decides when the next checkpoint is due. Each new attempt halves the delay of its first
  * checkpoint, and later delays equal its age, up to the interval. So however short the attempts
  * are, a stage soon commits at least half of their work. A takeover starts from backups, and needs
- * no earlier checkpoint.
+ * a checkpoint only when losses follow each other.
  */
 final class CheckpointTimer {
   private static final String INTERVAL_SWITCH = "checkpoint-interval-millis";
@@ -62,6 +62,12 @@ final class CheckpointTimer {
     return ageNanos >= delayNanos
         && (round - snapshotRound >= stepCount
             || ageNanos >= STALL_FACTOR * stepCount * stepNanos.getAsLong());
+  }
+
+  /** A recovery exchanges totals anyway, so each earlier loss halves the rounds that it awaits. */
+  boolean isDueAtRecovery(long round, int lossCount) {
+    return lossCount > 0
+        && round - snapshotRound > Math.scalb((double) DEFAULT_MIN_INTERVAL_STEPS, -lossCount);
   }
 
   void onSnapshotStarted(long round) {

@@ -51,6 +51,7 @@ final class Driver
   private final EpochPlanner planner;
   private final Recovery recovery;
 
+  private final Solver solver;
   private final EpochRoot root;
   private final Scheduler scheduler;
 
@@ -90,8 +91,8 @@ final class Driver
     grid = new Grid(topology, switches.getBoolean("direct-routes", hasLargeShares));
     board = new StatusBoard(grid, job);
     links = new Links(grid, loop, channel, board, job.getMode() == ExchangeMode.MINIMA, onEvent);
-    inboxes =
-        new Inboxes(grid.getUnitCount(), topology.getWorker(grid.getLocalSlot()).getMemoryBytes());
+    long memoryBytes = topology.getWorker(grid.getLocalSlot()).getMemoryBytes();
+    inboxes = new Inboxes(grid.getUnitCount(), memoryBytes);
     table = new UnitTable(grid, links, board, context, assignment.getSource());
     meter = new SpeedMeter(grid, board, executor.getThreadCount());
     loader = new UnitLoader(context, grid, job, executor, links, board, table, meter, onEvent);
@@ -109,11 +110,25 @@ final class Driver
             context, grid, executor, links, board, inboxes, table, loader, meter, reassigns,
             onEvent);
     planner = new EpochPlanner(grid, job, links, board, exchange);
-    recovery = new Recovery(grid, detector, links, board, planner, reassigns, this::startEpoch);
     CheckpointTimer timer =
         new CheckpointTimer(loop, switches, job.getMode(), assignment, this::estimateStepNanos);
+    recovery =
+        new Recovery(grid, detector, links, board, planner, timer, reassigns, this::startEpoch);
+    solver = new Solver(grid, job, executor, links, onEvent);
+    SolveTimer solveTimer = new SolveTimer(loop, job, memoryBytes, this::estimateStepNanos);
     root =
-        new EpochRoot(context, grid, job, executor, tree, board, planner, timer, this::startEpoch);
+        new EpochRoot(
+            context,
+            grid,
+            job,
+            executor,
+            tree,
+            board,
+            planner,
+            timer,
+            solver,
+            solveTimer,
+            this::startEpoch);
     EagerTasks tasks =
         new EagerTasks(grid, job, loop, executor, links, board, inboxes, table, runner, this);
     scheduler =
@@ -173,6 +188,7 @@ final class Driver
     balancer.startEpoch();
     tree.startEpoch(epoch);
     writer.startEpoch(epoch);
+    solver.startEpoch();
     root.startEpoch(epoch);
     recovery.startEpoch(epoch);
     table.startEpoch(epoch);
@@ -223,7 +239,7 @@ final class Driver
         case BACKUP ->
             Backups.storeBackup(
                 table.getUnit(message.getBackup().getUnit()), message.getBackup(), payload);
-        case CLAIMS, FRAME, DIRECTIVE, MOVE -> {
+        case CLAIMS, FRAME, DIRECTIVE, MOVE, GATHERED_UNIT, CORRECTED_UNIT -> {
           if (isCurrent) {
             onCurrentMessage(sender, message, payload);
           } else if (hasChangesOfEarlierStep(message)) {
@@ -252,6 +268,10 @@ final class Driver
               message.getFrame(), payload, links.getEpoch().getContent() == Epoch.Content.TOTALS));
     } else if (message.hasDirective()) {
       tree.onDirective(message.getDirective());
+    } else if (message.hasGatheredUnit()) {
+      solver.onPart(sender, message.getGatheredUnit(), payload);
+    } else if (message.hasCorrectedUnit()) {
+      solver.onCorrection(table.getUnit(message.getCorrectedUnit()), payload);
     } else {
       balancer.onMove(message.getMove());
     }
@@ -270,7 +290,7 @@ final class Driver
         loader.fetchMissingBlocks();
       }
       for (int slot : lostSlots) {
-        recovery.recordLoss(slot, current.getEpoch());
+        recovery.recordLoss(slot, current.getEpoch(), previous.isLeaving(slot));
         resetSlot(slot);
       }
 
@@ -284,6 +304,10 @@ final class Driver
     board.resetSlot(slot);
     links.resetSlot(slot);
     exchange.resetSlot(slot);
+    // The backups were in the memory of the slot's previous worker.
+    table.listUnits().stream()
+        .filter(unit -> unit.otherHolder == slot)
+        .forEach(Backups::requestBackup);
   }
 
   @Override
@@ -305,6 +329,13 @@ final class Driver
       planner.setProgress(directive.getProgress());
     }
     runner.resumeTasks();
+  }
+
+  @Override
+  public void onTotalsApplied(HeldUnit unit) {
+    if (links.getEpoch().getSolvedShare() > 0) {
+      solver.gatherUnit(unit);
+    }
   }
 
   @Override

@@ -65,6 +65,8 @@ final class EpochRoot {
   private final StatusBoard board;
   private final EpochPlanner planner;
   private final CheckpointTimer timer;
+  private final Solver solver;
+  private final SolveTimer solveTimer;
   private final Consumer<Epoch> epochStarter;
 
   /** The current epoch, if this worker is its root. */
@@ -84,6 +86,8 @@ final class EpochRoot {
       StatusBoard board,
       EpochPlanner planner,
       CheckpointTimer timer,
+      Solver solver,
+      SolveTimer solveTimer,
       Consumer<Epoch> epochStarter) {
     this.grid = grid;
     this.job = job;
@@ -92,6 +96,8 @@ final class EpochRoot {
     this.board = board;
     this.planner = planner;
     this.timer = timer;
+    this.solver = solver;
+    this.solveTimer = solveTimer;
     this.epochStarter = epochStarter;
     loop = context.getEventLoop();
     control = context;
@@ -101,6 +107,7 @@ final class EpochRoot {
     boolean isRoot = epoch.getRoot() == grid.getLocalSlot() && epoch.getId() >= 0;
     round = isRoot ? new Round(epoch, loop.nanoTime()) : null;
     improvementNanos = loop.nanoTime();
+    solveTimer.startEpoch(epoch);
     if (epoch.getSnapshot() != Epoch.Snapshot.NONE) {
       timer.onSnapshotStarted(epoch.getProgress().getRounds());
       planner.setHasUnconfirmedSnapshot(true);
@@ -232,6 +239,7 @@ final class EpochRoot {
       startNextEpoch(target, Epoch.Content.TOTALS, Epoch.Snapshot.FINAL);
     } else {
       tree.sendDirective(Directive.newBuilder().setProgress(progress));
+      solver.onMissedTolerance();
     }
   }
 
@@ -332,7 +340,10 @@ final class EpochRoot {
     if (definition.getFixedRoundCount() > 0) {
       isFinal = rounds == definition.getFixedRoundCount();
     } else if (isExact) {
-      isFinal = Convergence.predictBound(previous, estimate) <= definition.getTolerance();
+      // The rate across a recovery is not that of one round.
+      double bound =
+          epoch.getIsRecovery() ? estimate : Convergence.predictBound(previous, estimate);
+      isFinal = bound <= definition.getTolerance();
     } else {
       isFinal =
           estimate <= definition.getTolerance() || target.taskResidual == 0 || isStalled(rounds);
@@ -384,6 +395,15 @@ final class EpochRoot {
             || reduction.residual() == 0
             || isStalled)) {
       startNextEpoch(target, Epoch.Content.TOTALS, Epoch.Snapshot.FINAL);
+    } else if (solveTimer.recordEstimate(reduction)
+        && job.getMode() == ExchangeMode.CHANGES
+        && board.hasConstantTotals()) {
+      Epoch.Snapshot kind = isCheckpointDue() ? Epoch.Snapshot.CHECKPOINT : Epoch.Snapshot.NONE;
+      epochStarter.accept(
+          planner
+              .planNextEpoch(Epoch.Content.TOTALS, kind, planner.chooseExcludedSlots())
+              .setSolvedShare(solveTimer.getSolvedShare())
+              .build());
     }
   }
 

@@ -30,6 +30,7 @@ final class Recovery {
   private final Links links;
   private final StatusBoard board;
   private final EpochPlanner planner;
+  private final CheckpointTimer timer;
   private final boolean allowsTakeover;
   private final Consumer<Epoch> epochStarter;
 
@@ -39,6 +40,7 @@ final class Recovery {
   /** An epoch with an earlier placement waits for a lost worker. */
   private int minPlacementEpoch = Integer.MIN_VALUE;
 
+  private boolean hasUncountedLoss;
   private int outdatedTicks;
   private int suspicionTicks;
 
@@ -48,6 +50,7 @@ final class Recovery {
       Links links,
       StatusBoard board,
       EpochPlanner planner,
+      CheckpointTimer timer,
       boolean allowsTakeover,
       Consumer<Epoch> epochStarter) {
     this.grid = grid;
@@ -55,6 +58,7 @@ final class Recovery {
     this.links = links;
     this.board = board;
     this.planner = planner;
+    this.timer = timer;
     this.allowsTakeover = allowsTakeover;
     this.epochStarter = epochStarter;
     lossEpochs = new int[grid.getSlotCount()];
@@ -63,6 +67,7 @@ final class Recovery {
 
   void startEpoch(Epoch epoch) {
     outdatedTicks = 0;
+    hasUncountedLoss &= !epoch.getIsRecovery();
     for (int slot = 0; slot < lossEpochs.length; slot++) {
       if (lossEpochs[slot] > epoch.getPlacementEpoch()
           && !epoch.getExcludedSlotsList().contains(slot)) {
@@ -72,8 +77,9 @@ final class Recovery {
   }
 
   /** Must precede the reset of the slot's status. The loss of an absent worker changes nothing. */
-  void recordLoss(int slot, int placementEpoch) {
+  void recordLoss(int slot, int placementEpoch, boolean hadNotice) {
     lossEpochs[slot] = placementEpoch;
+    hasUncountedLoss |= !hadNotice;
     if (!board.isAbsent(slot)) {
       minPlacementEpoch = lossEpochs[slot];
     }
@@ -140,13 +146,21 @@ final class Recovery {
     }
   }
 
-  /** Drops the estimates, because units may return to older values. */
+  /** Drops the least estimate and bound, because units may return to older values. */
   Epoch.Builder planRecovery(BitSet excludedSlots) {
+    int lossCount = planner.getProgress().getLossCount();
+    // The units of a vacant slot have no backup, so a further loss returns some to the checkpoint.
+    Epoch.Snapshot snapshot =
+        hasUncountedLoss && timer.isDueAtRecovery(planner.countRounds(), lossCount)
+            ? Epoch.Snapshot.CHECKPOINT
+            : planner.chooseRecoverySnapshot();
     Epoch.Builder epoch =
-        planner
-            .planNextEpoch(Epoch.Content.TOTALS, planner.chooseRecoverySnapshot(), excludedSlots)
-            .setIsRecovery(true);
-    epoch.getProgressBuilder().clearEstimate().clearMinEstimate().clearFailedBound();
+        planner.planNextEpoch(Epoch.Content.TOTALS, snapshot, excludedSlots).setIsRecovery(true);
+    epoch
+        .getProgressBuilder()
+        .clearMinEstimate()
+        .clearFailedBound()
+        .setLossCount(lossCount + (hasUncountedLoss ? 1 : 0));
     return epoch;
   }
 }

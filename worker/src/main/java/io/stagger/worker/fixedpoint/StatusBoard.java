@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint;
 
+import io.stagger.api.fixedpoint.Certificate;
 import io.stagger.worker.fixedpoint.proto.Epoch;
 import io.stagger.worker.fixedpoint.proto.GroupStatus;
 import io.stagger.worker.fixedpoint.proto.Message;
@@ -38,12 +39,11 @@ final class StatusBoard {
         groups.add(group);
       }
       UnitTotals global = reduceIfComplete(job, groups);
-      double estimate =
+      Certificate estimate =
           global == null || !Double.isFinite(residual)
-              ? Double.POSITIVE_INFINITY
+              ? new Certificate(Double.POSITIVE_INFINITY, 1)
               : job.computeCertificate(
-                      new UnitTotals(residual, global.aggregates(), global.depth()))
-                  .errorBound();
+                  new UnitTotals(residual, global.aggregates(), global.depth()));
       return new Reduction(sequence, epochId, group, global, residual, estimate);
     }
 
@@ -56,14 +56,23 @@ final class StatusBoard {
     }
   }
 
-  /** {@code estimate} is the error bound that {@code residual} would give. */
+  /** {@code certificate} is the one that {@code residual} would give. */
   record Reduction(
       long sequence,
       long epochId,
       @Nullable UnitTotals group,
       @Nullable UnitTotals global,
       double residual,
-      double estimate) {}
+      Certificate certificate) {
+    double estimate() {
+      return certificate.errorBound();
+    }
+
+    /** Returns the ratio of the estimate to the residual of the scaled values. */
+    double amplification() {
+      return certificate.errorBound() / (residual * certificate.resultScale());
+    }
+  }
 
   /** Of a worker's mean residual. */
   private static final double MIN_DOMINANT_SHARE = 0.25;

@@ -38,6 +38,9 @@ final class UnitRunner {
   interface Listener {
     void onEvent();
 
+    /** {@code unit} has the exact inbound sums of this epoch, and has run no task since. */
+    void onTotalsApplied(HeldUnit unit);
+
     /** The additive state cannot continue. With {@code needsExactEpochs}, it never can again. */
     void onInvalidState(boolean needsExactEpochs);
   }
@@ -326,6 +329,7 @@ final class UnitRunner {
           unit.phase = HeldUnit.Phase.READY;
           unit.residual = result.pendingChange();
           addToReport(Report.Kind.RESIDUAL, unit, result.totals(), counted.token());
+          listener.onTotalsApplied(unit);
         });
   }
 

@@ -177,12 +177,7 @@ final class DenseTask {
   }
 
   private SlowEdges extractEdges(VertexSet candidates, SourceIndex.Rows rows) {
-    SlowEdges.Builder builder = new SlowEdges.Builder(block, state.createBuffer(0), candidates);
-    for (int index = 0; index < candidates.getCount(); index++) {
-      builder.addNearRow(index);
-    }
-    builder.addFarRows();
-    return builder.build(rows, job.getGraph());
+    return SlowEdges.extractEdges(block, state, candidates, rows, job.getGraph());
   }
 
   private double getActivity(int vertex) {

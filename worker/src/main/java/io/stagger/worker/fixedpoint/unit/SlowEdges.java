@@ -43,6 +43,21 @@ record SlowEdges(
    */
   private static final double MIN_INSIDE_SHARE = 0.8;
 
+  /** {@code unitRows} are all far rows of the unit. */
+  static SlowEdges extractEdges(
+      GraphBlock block,
+      VertexState state,
+      VertexSet candidates,
+      SourceIndex.Rows unitRows,
+      StoredGraphMetadata graph) {
+    Builder builder = new Builder(block, state.createBuffer(0), candidates);
+    for (int index = 0; index < candidates.getCount(); index++) {
+      builder.addNearRow(index);
+    }
+    builder.addFarRows();
+    return builder.build(unitRows, graph);
+  }
+
   /** Collects the edges of some candidates by target, and then sorts them by source. */
   static final class Builder {
     private final GraphBlock block;
@@ -120,7 +135,6 @@ record SlowEdges(
       return row;
     }
 
-    /** {@code unitRows} are all far rows of the unit. */
     SlowEdges build(SourceIndex.Rows unitRows, StoredGraphMetadata graph) {
       IntArrayList slowVertices = new IntArrayList();
       int[] slowIndexes = new int[candidates.getCount()];

@@ -428,6 +428,27 @@ public final class Unit {
     return createTotals(remainingChange);
   }
 
+  /**
+   * Returns this unit's input of a {@link GatheredSystem}, with up to {@code share} of its size.
+   * The unit must not change from {@link #applyTotals} until {@link #applyCorrection}.
+   */
+  public ByteBuffer gatherSlowVertices(double[] aggregates, double share, SourceIndex index) {
+    VertexState vertices = getState();
+    program.setAggregates(aggregates);
+    double[] updatedValues = Scratch.getDoubles(0, getVertexCount());
+    resetChange(vertices.computeNextValues(updatedValues));
+    VertexSet candidates = GatheredPart.selectCandidates(block, getValues(), updatedValues, share);
+    SlowEdges edges =
+        SlowEdges.extractEdges(
+            block, vertices, candidates, index.getRows(getIndex()), job.getGraph());
+    return GatheredPart.create(job.getJob(), program, edges, getValues(), updatedValues).encode();
+  }
+
+  /** Applies this unit's output of a {@link GatheredSystem}. A dense task must follow. */
+  public void applyCorrection(ByteBuffer encoded) {
+    resetChange(remainingChange + Correction.decode(encoded).applyTo(getState(), program));
+  }
+
   public double[] copyValues() {
     return getValues().clone();
   }

@@ -106,6 +106,11 @@ public final class UnitJob {
         : 0;
   }
 
+  /** Returns the cost of pushing every vertex once, in edges. */
+  public long computeGraphSize() {
+    return graph.edgeCount() + SlowSubgraph.VERTEX_SIZE * graph.getVertexCount();
+  }
+
   /** Returns whether the error of {@link FloatFormat#COMPACT} is probably negligible. */
   public boolean allowsCompactValues() {
     return mode == ExchangeMode.CHANGES && job.getTolerance() >= MIN_COMPACT_TOLERANCE;
