@@ -91,6 +91,7 @@ final class SnapshotWriter {
   /** Starts to write one block if memory allows it, and returns whether it did. */
   boolean startWrite() {
     if (queuedBlocks.isEmpty()
+        || writingCount >= Checkpointer.REPLICA_CANDIDATE_COUNT
         || writingCount >= checkpointer.computeMaxPendingBytes() / getTargetBytes()) {
       return false;
     }

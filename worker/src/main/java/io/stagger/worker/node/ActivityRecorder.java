@@ -73,11 +73,13 @@ final class ActivityRecorder {
 
   void recordReassignment(int partition, String previousNodeId) {
     statistics.setReassignedPartitions(statistics.getReassignedPartitions() + 1);
+    recordEvent("reassign partition " + partition + " from " + previousNodeId);
+  }
+
+  /** Adds an instant event to the trace. */
+  void recordEvent(String name) {
     if (spans.size() < MAX_PENDING_SPANS) {
-      spans.add(
-          TraceSpan.newBuilder()
-              .setName("reassign partition " + partition + " from " + previousNodeId)
-              .setStartMicros(toWallMicros(loop.nanoTime())));
+      spans.add(TraceSpan.newBuilder().setName(name).setStartMicros(toWallMicros(loop.nanoTime())));
     }
   }
 

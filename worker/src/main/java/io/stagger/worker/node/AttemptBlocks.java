@@ -35,6 +35,9 @@ final class AttemptBlocks implements StageBlocks {
 
   private static final int SPARE_CANDIDATE_COUNT = 5;
 
+  /** A longer write or mapping is an event of the trace, where no task shows the wait for it. */
+  private static final Duration MIN_TRACED_DURATION = Duration.ofSeconds(1);
+
   private interface WriteMethod {
     Cancellable write(
         BlockId id,
@@ -145,7 +148,31 @@ final class AttemptBlocks implements StageBlocks {
   @Override
   public Cancellable writeContent(
       BlockId id, BlockContent content, int[] preferredWorkers, Consumer<BlockRef> onDurable) {
-    return startWrite(store::write, id, content, preferredWorkers, onDurable);
+    long startNanos = loop.nanoTime();
+    return startWrite(
+        store::write,
+        id,
+        content,
+        preferredWorkers,
+        block -> {
+          traceIfSlow("write", block, startNanos);
+          onDurable.accept(block);
+        });
+  }
+
+  private void traceIfSlow(String operationName, BlockRef block, long startNanos) {
+    Duration duration = Duration.ofNanos(loop.nanoTime() - startNanos);
+    if (duration.compareTo(MIN_TRACED_DURATION) >= 0) {
+      activity.recordEvent(
+          "slow block %s: %d bytes in %d ms, held by %s"
+              .formatted(
+                  operationName,
+                  block.getLength(),
+                  duration.toMillis(),
+                  Arrays.stream(listHolderWorkers(block))
+                      .mapToObj(worker -> workers.get(worker).getNodeId())
+                      .toList()));
+    }
   }
 
   @Override
@@ -265,12 +292,14 @@ final class AttemptBlocks implements StageBlocks {
 
   @Override
   public Cancellable mapBlock(BlockRef block, Consumer<BlockContent> onContent) {
+    long startNanos = loop.nanoTime();
     return startRead(
         (_, holders, onRead, onFailure) ->
             store.mapBlock(block, holders, onDamagedMapping, onRead, onFailure),
         block,
         (BlockContent content) -> {
           recordRead(block, content.getSegment());
+          traceIfSlow("mapping", block, startNanos);
           onContent.accept(content);
         });
   }

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /** Makes the blocks of a global round durable, beside the tasks. */
 public final class Checkpointer {
-  private static final int REPLICA_CANDIDATE_COUNT = 8;
+  /** With at most this many writes at a time, a slow replica delays only one of them. */
+  public static final int REPLICA_CANDIDATE_COUNT = 8;
 
   /** A worker's results can exceed the limit of one block, and each is encoded on the heap. */
   private static final long TARGET_RESULT_BLOCK_BYTES = 16 << 20;
@@ -25,12 +26,16 @@ public final class Checkpointer {
   private final TaskExecutor executor;
   private final StageBlocks blocks;
 
+  /** For each worker, the number of blocks that it has yet to store as this worker's replica. */
+  private final int[] pendingWriteCounts;
+
   Checkpointer(
       Topology topology, FailureDetector detector, TaskExecutor executor, StageBlocks blocks) {
     this.topology = topology;
     this.detector = detector;
     this.executor = executor;
     this.blocks = blocks;
+    pendingWriteCounts = new int[topology.getWorkerCount()];
   }
 
   /** Encodes a block for the commit {@code sequence}, and stores it here and on a replica. */
@@ -40,8 +45,18 @@ public final class Checkpointer {
         TaskExecutor.Priority.URGENT,
         "encode block",
         encoder,
-        content ->
-            blocks.write(blocks.createBlockId(sequence), content, chooseHolders(), onDurable));
+        content -> {
+          int replica = chooseReplica();
+          pendingWriteCounts[replica]++;
+          blocks.write(
+              blocks.createBlockId(sequence),
+              content,
+              IntStream.of(topology.getLocalWorker(), replica).distinct().toArray(),
+              block -> {
+                pendingWriteCounts[replica]--;
+                onDurable.accept(block);
+              });
+        });
   }
 
   /** Writes {@code parts} as result blocks, one at a time. Without parts, calls back at once. */
@@ -80,14 +95,16 @@ public final class Checkpointer {
     return partCount;
   }
 
-  private int[] chooseHolders() {
+  /**
+   * Returns the first candidate with the fewest pending writes. The store hedges a write only if
+   * faster ones have overtaken it, so it cannot bypass a slow replica that gets all blocks.
+   */
+  private int chooseReplica() {
     int localWorker = topology.getLocalWorker();
-    int replica =
-        IntStream.range(0, REPLICA_CANDIDATE_COUNT)
-            .map(ordinal -> blocks.chooseReplicaWorker(localWorker, ordinal))
-            .filter(detector::isResponsive)
-            .findFirst()
-            .orElseGet(() -> blocks.chooseReplicaWorker(localWorker, 0));
-    return IntStream.of(localWorker, replica).distinct().toArray();
+    return IntStream.range(0, REPLICA_CANDIDATE_COUNT)
+        .map(ordinal -> blocks.chooseReplicaWorker(localWorker, ordinal))
+        .filter(detector::isResponsive)
+        .reduce((best, next) -> pendingWriteCounts[next] < pendingWriteCounts[best] ? next : best)
+        .orElseGet(() -> blocks.chooseReplicaWorker(localWorker, 0));
   }
 }
