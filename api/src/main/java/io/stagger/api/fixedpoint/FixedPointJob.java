@@ -128,7 +128,9 @@ public interface FixedPointJob {
 
   /**
    * Returns whether sweeps reach a fixed point with the aggregates of any valid state. The runtime
-   * then keeps the aggregates constant, so that they do not disturb converged regions.
+   * then keeps the aggregates constant, so that they do not disturb converged regions. The first
+   * sweeps of a linear job may get the aggregates of only some units' initial values, if {@link
+   * #reduceGlobal} gives these a finite result scale.
    */
   default boolean acceptsConstantAggregates() {
     return false;

@@ -25,13 +25,18 @@ import org.jspecify.annotations.Nullable;
  * steer routes, moves and the time of a global round, and never reach a result.
  */
 final class StatusBoard {
-  /** The inputs of a reduction, which calls the job and therefore runs in a task. */
+  /**
+   * The inputs of a reduction, which calls the job and therefore runs in a task.
+   *
+   * @param initialUnits while this worker has no aggregates, the units that have initial values
+   */
   record Snapshot(
       long sequence,
       long epochId,
       List<@Nullable UnitTotals> units,
       List<@Nullable UnitTotals> otherGroups,
-      double residual) {
+      double residual,
+      List<@Nullable UnitTotals> initialUnits) {
     Reduction reduce(UnitJob job) {
       UnitTotals group = reduceIfComplete(job, units);
       List<@Nullable UnitTotals> groups = new ArrayList<>(otherGroups);
@@ -44,7 +49,16 @@ final class StatusBoard {
               ? new Certificate(Double.POSITIVE_INFINITY, 1)
               : job.computeCertificate(
                   new UnitTotals(residual, global.aggregates(), global.depth()));
-      return new Reduction(sequence, epochId, group, global, residual, estimate);
+      UnitTotals partial = global == null ? reduceInitialUnits(job) : null;
+      return new Reduction(sequence, epochId, group, global, partial, residual, estimate);
+    }
+
+    /** Returns null if there are none, or if their values cannot be scaled to a result. */
+    private @Nullable UnitTotals reduceInitialUnits(UnitJob job) {
+      UnitTotals totals = reduceIfComplete(job, initialUnits);
+      return totals != null && Double.isFinite(job.computeCertificate(totals).resultScale())
+          ? totals
+          : null;
     }
 
     private static @Nullable UnitTotals reduceIfComplete(
@@ -56,12 +70,16 @@ final class StatusBoard {
     }
   }
 
-  /** {@code certificate} is the one that {@code residual} would give. */
+  /**
+   * @param partial the totals of some units, with which tasks can start until all are known
+   * @param certificate the one that {@code residual} would give
+   */
   record Reduction(
       long sequence,
       long epochId,
       @Nullable UnitTotals group,
       @Nullable UnitTotals global,
+      @Nullable UnitTotals partial,
       double residual,
       Certificate certificate) {
     double estimate() {
@@ -81,6 +99,9 @@ final class StatusBoard {
 
   /** Whether only a residual of 0 ends the job, so that the balances must match exactly. */
   private final boolean needsExactBalance;
+
+  /** Whether the first tasks need not wait until the slowest worker has opened its units. */
+  private final boolean acceptsPartialTotals;
 
   private final WorkerStatus[] workers;
   private final GroupStatus[] groups;
@@ -120,6 +141,8 @@ final class StatusBoard {
   StatusBoard(Grid grid, UnitJob job) {
     this.grid = grid;
     needsExactBalance = job.getMode() == ExchangeMode.MINIMA;
+    acceptsPartialTotals =
+        job.getMode() == ExchangeMode.CHANGES && job.getJob().acceptsConstantAggregates();
 
     workers = new WorkerStatus[grid.getSlotCount()];
     Arrays.fill(workers, WorkerStatus.getDefaultInstance());
@@ -347,8 +370,13 @@ final class StatusBoard {
   Snapshot takeSnapshot(double residualFactor) {
     snapshotVersion = inputVersion;
     List<@Nullable UnitTotals> units = new ArrayList<>();
+    List<@Nullable UnitTotals> initialUnits = new ArrayList<>();
+    boolean needsPartialTotals = acceptsPartialTotals && epochId == 0 && globalTotals == null;
     for (int unit : grid.listUnits(grid.getLocalGroup())) {
       units.add(unitTotals[unit]);
+      if (needsPartialTotals && unitTotals[unit] != null && taskCounts[unit] == 0) {
+        initialUnits.add(unitTotals[unit]);
+      }
     }
     List<@Nullable UnitTotals> otherGroups = new ArrayList<>();
     groups[grid.getLocalGroup()] = createGroupStatus();
@@ -364,7 +392,8 @@ final class StatusBoard {
     // The balances have different ages, so their sum can be negative.
     residual += needsExactBalance ? Math.abs(balance) : Math.max(0, balance);
     finiteResidual = Double.isFinite(residual) ? residual : finiteResidual;
-    return new Snapshot(inputVersion, epochId, units, otherGroups, residual * residualFactor);
+    return new Snapshot(
+        inputVersion, epochId, units, otherGroups, residual * residualFactor, initialUnits);
   }
 
   /** Returns false, and ignores {@code reduction}, if it is outdated. */
@@ -382,6 +411,8 @@ final class StatusBoard {
     }
     if (reduction.global() != null) {
       setGlobalTotals(reduction.global());
+    } else if (globalTotals == null) {
+      globalTotals = reduction.partial();
     }
     return true;
   }
@@ -402,7 +433,7 @@ final class StatusBoard {
     return hasConstantTotals;
   }
 
-  /** Returns the latest aggregates of all units, if this worker has had any. */
+  /** Returns the latest aggregates of all units, or before those any partial ones. */
   @Nullable UnitTotals findGlobalTotals() {
     return globalTotals;
   }

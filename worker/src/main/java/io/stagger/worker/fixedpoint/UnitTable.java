@@ -172,6 +172,9 @@ final class UnitTable {
         decideOwner(unit, !isExcluded);
       } else if (epoch.getKeepsOwners()) {
         decideOwner(unit, wasOwned);
+      } else if (epoch.getId() == 0) {
+        // No holder has a claim yet, so one that starts late delays no other.
+        decideOwner(unit, isHome(unit));
       } else if (unit.claimedRank > 0) {
         claimsByPeer
             .computeIfAbsent(unit.otherHolder, _ -> Claims.newBuilder())

@@ -112,6 +112,30 @@ class GridExchangeTest {
   }
 
   @Test
+  void tasksStartBeforeOneWorkerHasOpenedItsUnits() {
+    FixedPointFixture fixture = new FixedPointFixture(1, 9);
+    fixture.spec.putTuning("reassignment", "false");
+    Set<Integer> frameSenders = new HashSet<>();
+    fixture.filter =
+        (sender, _, message) -> {
+          if (message.hasFrame()) {
+            frameSenders.add(sender);
+          }
+          return true;
+        };
+    fixture.spec.putTuning("direct-routes", "true");
+    fixture.setSlowdown(4, 100);
+
+    fixture.startAttempt();
+    fixture.harness.runUntil(() -> fixture.countRounds() >= 1);
+
+    assertThat(frameSenders).hasSize(8).doesNotContain(4);
+    fixture.setSlowdown(4, 1);
+    fixture.awaitCertifiedRanks();
+    assertThat(fixture.listRecoveries()).isEmpty();
+  }
+
+  @Test
   void tasksStartWithoutTheFirstFramesOfOneWorker() {
     FixedPointFixture fixture = new FixedPointFixture(1, 9);
     fixture.harness.useGrid(9);
