@@ -10,6 +10,7 @@ import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
+import io.stagger.worker.dataset.BuiltBlockCache;
 import io.stagger.worker.dataset.IterationMemory;
 import io.stagger.worker.dataset.StoredGraphMetadata;
 import io.stagger.worker.fixedpoint.unit.Section;
@@ -50,6 +51,7 @@ final class UnitLoader {
   private final StageBlocks blocks;
   private final StageControl control;
   private final Map<BlockId, Object> jobCache;
+  private final BuiltBlockCache builtBlocks;
   private final TaskExecutor executor;
   private final Links links;
   private final StatusBoard board;
@@ -115,6 +117,12 @@ final class UnitLoader {
                     IterationMemory.estimateBytes(
                         graph.getVertexCount(), graph.edgeCount(), 0, graph.weighted()))
             / (double) Math.max(1, blockBytes);
+    builtBlocks =
+        new BuiltBlockCache(
+            jobCache, grid.getPlacement().getWorker(grid.getLocalSlot()).getMemoryBytes());
+    long homeBytes =
+        table.listUnits().stream().filter(table::isHome).mapToLong(unit -> unit.cost).sum();
+    builtBlocks.clearUnlessFitting((long) ((double) homeBytes * (1 + memoryBytesPerBlockByte)));
   }
 
   private static Optional<ManifestEntry> findEntry(List<ManifestEntry> entries, int unit) {
@@ -143,7 +151,10 @@ final class UnitLoader {
 
   boolean hasBlock(HeldUnit unit) {
     BlockId id = getBlock(unit).getId();
-    return unit.unit != null || unit.isFetched || jobCache.containsKey(id) || blocks.isLocal(id);
+    return unit.unit != null
+        || unit.isFetched
+        || jobCache.get(id) instanceof BlockContent
+        || blocks.isLocal(id);
   }
 
   /** Returns whether {@code unit} fits in memory beside those that are open, owned or expected. */
@@ -294,19 +305,20 @@ final class UnitLoader {
     }
     unit.hasRequestedInputs = true;
     BlockId id = getBlock(unit).getId();
-    switch (jobCache.get(id)) {
-      case BlockContent content when !content.isDamaged() -> requestVertexValues(unit, content);
-      case MemorySegment segment -> requestVertexValues(unit, BlockContent.ofMemory(segment));
-
-      case null, default ->
-          blocks.mapBlock(
-              getBlock(unit),
-              content -> {
-                // The leader learns from the cache that the file would outlive its deletion.
-                jobCache.put(id, content);
-                requestVertexValues(unit, content);
-                onEvent.run();
-              });
+    MemorySegment built = builtBlocks.findBlock(id);
+    if (built != null) {
+      requestVertexValues(unit, BlockContent.ofMemory(built));
+    } else if (jobCache.get(id) instanceof BlockContent content && !content.isDamaged()) {
+      requestVertexValues(unit, content);
+    } else {
+      blocks.mapBlock(
+          getBlock(unit),
+          content -> {
+            // The leader learns from the cache that the file would outlive its deletion.
+            jobCache.put(id, content);
+            requestVertexValues(unit, content);
+            onEvent.run();
+          });
     }
   }
 

@@ -7,6 +7,7 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.grid.UnitSlots;
+import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
@@ -14,6 +15,7 @@ import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.worker.dataset.BuiltBlockCache;
 import io.stagger.worker.dataset.IterationMemory;
 import io.stagger.worker.dataset.StoredGraphMetadata;
 import io.stagger.worker.graphimport.ImportSettings.SplitKind;
@@ -28,6 +30,7 @@ import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.proto.PartitionSlots;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TuningSwitches;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -129,6 +132,14 @@ public final class GraphImportStage extends PipelineStage {
     IntStream.of(slots.homes()).forEach(planned::addHomes);
     IntStream.of(slots.standbys()).forEach(planned::addStandbys);
     return planned.build();
+  }
+
+  @Override
+  public void onBlockWritten(BlockId id, MemorySegment content, int homeSlot) {
+    if (homeSlot == topology.getLocalWorker()) {
+      new BuiltBlockCache(context.getJobCache(), topology.getWorker(homeSlot).getMemoryBytes())
+          .addBlock(id, content);
+    }
   }
 
   /** The leader then refuses a graph that is too large without waiting for its blocks. */

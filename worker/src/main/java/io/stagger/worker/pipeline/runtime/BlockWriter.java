@@ -10,11 +10,13 @@ import java.util.function.Consumer;
 /** Stores the blocks of tasks on the slots of their partitions. */
 final class BlockWriter {
   private final StageBlocks store;
+  private final PipelineHost host;
   private final long maxPendingBytes;
   private PartitionSlots slots = PartitionSlots.getDefaultInstance();
   private long pendingBytes;
 
-  BlockWriter(StageBlocks store, long maxPendingBytes) {
+  BlockWriter(StageBlocks store, PipelineHost host, long maxPendingBytes) {
+    this.host = host;
     this.store = store;
     this.maxPendingBytes = maxPendingBytes;
   }
@@ -35,13 +37,15 @@ final class BlockWriter {
       long byteCount = block.content().byteSize();
       ManifestEntry.Builder entry =
           ManifestEntry.newBuilder().setRole(block.role()).addPartitions(block.partition());
+      int homeSlot = slots.getHomes(block.partition());
       pendingBytes += byteCount;
       store.write(
           store.createBlockId(PipelineNode.FINAL_SEQUENCE),
           block.content(),
-          new int[] {slots.getHomes(block.partition()), slots.getStandbys(block.partition())},
+          new int[] {homeSlot, slots.getStandbys(block.partition())},
           written -> {
             pendingBytes -= byteCount;
+            host.onBlockWritten(written.getId(), block.content(), homeSlot);
             entries.add(entry.setBlock(written).build());
             if (entries.size() == blockCount) {
               onDurable.accept(entries);

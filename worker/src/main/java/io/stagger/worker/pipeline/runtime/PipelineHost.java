@@ -1,11 +1,13 @@
 package io.stagger.worker.pipeline.runtime;
 
 import com.google.protobuf.ByteString;
+import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.worker.pipeline.Phase;
 import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.TaskContext;
 import io.stagger.worker.pipeline.proto.PartitionSlots;
+import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +47,9 @@ public interface PipelineHost {
 
   /** Tells the scheduler's worker of each step that it starts. */
   void onStepScheduled(Step step);
+
+  /** A task of this worker has stored {@code content}, whose first holder is {@code homeSlot}. */
+  default void onBlockWritten(BlockId id, MemorySegment content, int homeSlot) {}
 
   /** Makes the final commit. {@code onRejected} runs if a block has too few holders. */
   void commitBlocks(Step.Completion completion, List<ManifestEntry> blocks, Runnable onRejected);

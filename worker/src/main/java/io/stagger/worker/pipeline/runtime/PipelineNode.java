@@ -109,7 +109,7 @@ public final class PipelineNode implements FailureDetector.Listener {
             topology,
             fetches,
             lost -> sendToScheduler(PipelineMessage.newBuilder().setLostOutputs(lost)));
-    blockWriter = new BlockWriter(services.blocks, bufferBytes);
+    blockWriter = new BlockWriter(services.blocks, host, bufferBytes);
     queue =
         new TaskQueue(
             topology,
