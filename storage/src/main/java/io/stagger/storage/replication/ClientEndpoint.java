@@ -71,10 +71,7 @@ final class ClientEndpoint {
       LOG.warn("Dropping a malformed storage message from {}: {}", sender, e.toString());
       return;
     }
-    ByteBuffer payload =
-        message.getUnpackedLength() == 0
-            ? received
-            : FloatPacker.unpackBytes(received, message.getUnpackedLength());
+    ByteBuffer payload = TransferChannel.unpackPayload(message, received);
     var channel =
         new TransferChannel(network, sender, message.getTransferId(), !message.getFromClient());
     if (message.getFromClient()) {

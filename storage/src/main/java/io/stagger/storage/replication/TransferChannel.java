@@ -54,13 +54,28 @@ record TransferChannel(Network network, Peer peer, long transferId, boolean isCl
             : ByteBuffer.wrap(chunk.toArray(ValueLayout.JAVA_BYTE));
     StorageMessage.Builder message = createMessage(kind).setBlock(block).setOffset(offset);
     // Within a host, sending a byte costs less than packing it.
-    ByteBuffer packed =
-        peer.host().equals(network.getLocalPeer().host()) ? null : FloatPacker.packBytes(payload);
+    boolean isRemote = !peer.host().equals(network.getLocalPeer().host());
+    ByteBuffer integers = isRemote ? IntegerPacker.packBytes(payload) : null;
+    ByteBuffer packed = isRemote && integers == null ? FloatPacker.packBytes(payload) : integers;
     if (packed == null) {
       sendMessage(message, payload);
     } else {
-      sendMessage(message.setUnpackedLength(payload.remaining()), packed);
+      message.setUnpackedLength(payload.remaining()).setHasPackedIntegers(integers != null);
+      sendMessage(message, packed);
     }
+  }
+
+  /**
+   * Returns the chunk that {@link #sendContent} has sent as {@code message} and {@code payload}.
+   */
+  static ByteBuffer unpackPayload(StorageMessage message, ByteBuffer payload) {
+    int length = message.getUnpackedLength();
+    if (length == 0) {
+      return payload;
+    }
+    return message.getHasPackedIntegers()
+        ? IntegerPacker.unpackBytes(payload, length)
+        : FloatPacker.unpackBytes(payload, length);
   }
 
   private StorageMessage.Builder createMessage(Kind kind) {
