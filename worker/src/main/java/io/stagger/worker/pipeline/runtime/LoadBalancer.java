@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A task never leaves the holder of its input, whose link may be slower than its threads. It
  * runs twice if sending the input is cheaper than running it, which is measured by one such task of
- * each phase, and only as many do at once as keep that link busy.
+ * each phase, and only as many do at once as keep that link busy. None does while the holder builds
+ * blocks faster than it stores them: its tasks then wait for that link, and their inputs are larger
+ * than their blocks.
  */
 final class LoadBalancer {
   /** A task must be able to end this much sooner elsewhere, since its estimates are inexact. */
@@ -107,6 +109,9 @@ final class LoadBalancer {
       PlannedTask task = candidate.entry.task;
       PhaseTotals totals = getTotals(task);
       boolean isAtHolder = task.holderSlot() == candidate.victim.slot;
+      if (isAtHolder && candidate.victim.hasWriteBacklog()) {
+        continue;
+      }
       boolean isProbe = isAtHolder && !isWorthSending(candidate);
       double fetchNanos = totals.estimateFetchNanos();
       if (isAtHolder && !isProbe) {

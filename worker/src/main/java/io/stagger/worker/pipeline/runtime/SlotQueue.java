@@ -70,6 +70,11 @@ final class SlotQueue {
     return entries.size() < threadCount;
   }
 
+  /** Returns whether more blocks await their writes than the threads can have ended at once. */
+  boolean hasWriteBacklog() {
+    return storingTasks.size() > 2 * threadCount;
+  }
+
   boolean hasTask(TaskKey key) {
     return storingTasks.contains(key) || keys.contains(key);
   }

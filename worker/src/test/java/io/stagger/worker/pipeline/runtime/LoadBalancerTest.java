@@ -39,6 +39,25 @@ class LoadBalancerTest {
   }
 
   @Test
+  void overdueTasksOfAHolderWithUnwrittenBlocksAreNotRepeated() {
+    SlotQueue holder = queues.getFirst();
+    IntStream.range(0, 16).forEach(task -> holder.addTask(createHeldTask(task), 0));
+    IntStream.range(16, 64).forEach(task -> holder.storingTasks.add(new TaskKey(1, task)));
+    balancer.recordTask(
+        queues.get(1),
+        createHeldTask(64),
+        holder,
+        TaskTimes.newBuilder().setThreadNanos(TASK_NANOS).setFetchNanos(TASK_NANOS).build());
+
+    balancer.balanceQueues(queues, _ -> true, 20 * TASK_NANOS);
+    assertThat(queues.stream().skip(1)).allMatch(queue -> queue.entries.isEmpty());
+
+    holder.storingTasks.clear();
+    balancer.balanceQueues(queues, _ -> true, 20 * TASK_NANOS);
+    assertThat(queues.stream().skip(1)).anyMatch(queue -> !queue.entries.isEmpty());
+  }
+
+  @Test
   void aBusyNeighborTakesTheSplitsOfAWorkerWhoseFirstSplitsAreOverdue() {
     for (int task = 0; task < 16; task++) {
       queues.get(1).addTask(createSplit(task, task < 12 ? 0b011 : 0b110), 0);
