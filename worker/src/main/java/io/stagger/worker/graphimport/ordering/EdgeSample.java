@@ -4,6 +4,7 @@ import io.stagger.worker.graphimport.pieces.EdgeRuns;
 import io.stagger.worker.graphimport.pieces.IdPool;
 import io.stagger.worker.graphimport.pieces.IdTable;
 import io.stagger.worker.graphimport.pieces.PageCodec;
+import io.stagger.worker.graphimport.pieces.SourceGrouper;
 import io.stagger.worker.pipeline.Piece;
 import io.stagger.worker.pipeline.TaskContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -38,7 +39,7 @@ final class EdgeSample {
   EdgeSample(OrderingPlan plan, List<Piece> pages) {
     this.plan = plan;
     pool = plan.createPool();
-    runs = new PageCodec(pool).readPages(pages, plan.weighted()).groupBySource(pool);
+    runs = SourceGrouper.readGroups(pages, pool, plan.weighted());
     edges = removeHubEdges(selectEdges());
   }
 

@@ -6,7 +6,9 @@ import io.stagger.worker.graphimport.ImportSettings;
 import io.stagger.worker.graphimport.ImportSettings.Split;
 import io.stagger.worker.graphimport.ImportSettings.SplitKind;
 import io.stagger.worker.graphimport.phases.PipelineOptions.Partitioner;
+import io.stagger.worker.graphimport.pieces.EdgePartitioner;
 import io.stagger.worker.graphimport.pieces.PieceWriter;
+import io.stagger.worker.graphimport.pieces.ScratchPool;
 import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Phase;
 import io.stagger.worker.pipeline.Step;
@@ -42,11 +44,16 @@ final class ParsePhase implements Phase {
   private final PipelineOptions options;
   private final ImportSettings settings;
   private final long inputBytes;
+  private final ScratchPool<EdgePartitioner> partitioners;
 
   ParsePhase(PipelineOptions options) {
     this.options = options;
     settings = options.settings();
     inputBytes = Math.max(1, settings.splits().stream().mapToLong(Split::byteCount).sum());
+    partitioners =
+        new ScratchPool<>(() ->
+            new EdgePartitioner(
+                settings.weighted(), RangePlanner.guessRangeCount(options, inputBytes)));
   }
 
   @Override
@@ -71,7 +78,8 @@ final class ParsePhase implements Phase {
 
   @Override
   public byte[] runTask(int task, TaskContext context) {
-    return new SplitEncoder(task, context).encodeSplit();
+    return partitioners.useObject(
+        segment -> new SplitEncoder(task, context, segment).encodeSplit());
   }
 
   @Override
@@ -121,7 +129,7 @@ final class ParsePhase implements Phase {
     private long pageTextBytes;
     private long rowTextBytes;
 
-    SplitEncoder(int task, TaskContext context) {
+    SplitEncoder(int task, TaskContext context, EdgePartitioner segment) {
       this.context = context;
       kind = settings.splits().get(task).kind();
       sampler = RangePlanner.createSampler(settings, inputBytes, task);
@@ -130,7 +138,7 @@ final class ParsePhase implements Phase {
       router =
           new UniformRouter(
               context,
-              settings.weighted(),
+              segment,
               RangePlanner.guessRangeCount(options, inputBytes),
               maxSegmentBytes / RangePlanner.estimateMemoryBytes(settings, 1, 0, 0));
     }

@@ -39,6 +39,9 @@ final class RangePlanner {
 
   private static final long PAIR_BYTES = 64 << 10;
 
+  /** Multiplies {@link #PAIR_BYTES} for clustering, which has 13 exchanges instead of 2. */
+  private static final int CLUSTERED_PAIR_FACTOR = 4;
+
   /**
    * Every range exchanges ids with every other. Among more workers than this, a task below {@link
    * #EFFICIENT_TASK_BYTES} takes less time than the handshakes of its worker.
@@ -126,7 +129,7 @@ final class RangePlanner {
         MEMORY_PER_INPUT_BYTE * inputBytes * (options.settings().undirected() ? 2 : 1);
     // Ranges that turn out to exceed a task's memory are routed again, so leave a margin.
     return options.roundTaskCount(
-        chooseRangeCount(options, totalBytes),
+        chooseRangeCount(options, totalBytes, CLUSTERED_PAIR_FACTOR),
         Math.ceilDiv(2 * totalBytes, options.settings().taskMemoryBytes()));
   }
 
@@ -153,7 +156,10 @@ final class RangePlanner {
     long[] splitters =
         uniformSplitters.orElseGet(() ->
             IdRanges.selectSplitters(
-                sortedIds, memoryByRank, chooseRangeCount(options, totalBytes)));
+                sortedIds,
+                memoryByRank,
+                chooseRangeCount(
+                    options, totalBytes, reordersVertices ? CLUSTERED_PAIR_FACTOR : 1)));
     PieceWriter writer = new PieceWriter();
     pool.writeIdArray(splitters, writer);
     return new RangePlan(
@@ -196,11 +202,12 @@ final class RangePlanner {
     return Optional.of(splitters);
   }
 
-  private static int chooseRangeCount(PipelineOptions options, long totalBytes) {
+  private static int chooseRangeCount(PipelineOptions options, long totalBytes, int pairFactor) {
     ImportSettings settings = options.settings();
     long parallelCount =
         Math.min((long) RANGES_PER_THREAD * settings.threadCount(), totalBytes / MIN_RANGE_BYTES);
-    long count = Math.max(parallelCount, totalBytes / computeEfficientBytes(totalBytes));
+    long count =
+        Math.max(parallelCount, totalBytes / computeEfficientBytes(pairFactor * totalBytes));
     long maxWorkerCount = Math.max(MAX_SMALL_RANGE_WORKER_COUNT, totalBytes / EFFICIENT_TASK_BYTES);
     return options.roundTaskCount(
         maxWorkerCount < settings.workerCount() ? Math.min(count, maxWorkerCount) : count,

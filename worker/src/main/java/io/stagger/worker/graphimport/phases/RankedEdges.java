@@ -7,6 +7,7 @@ import io.stagger.worker.graphimport.pieces.IdPool;
 import io.stagger.worker.graphimport.pieces.IdTable;
 import io.stagger.worker.graphimport.pieces.PageCodec;
 import io.stagger.worker.graphimport.pieces.Permutations;
+import io.stagger.worker.graphimport.pieces.SourceGrouper;
 import io.stagger.worker.pipeline.Piece;
 import java.util.Arrays;
 import java.util.List;
@@ -21,8 +22,8 @@ import java.util.List;
 record RankedEdges(List<Piece> pages, long[] sortedIds, int[] numbers, long[] claimedIds) {
   /** The numbers have the order of the ids. */
   static RankedEdges rankInIdOrder(List<Piece> pages, IdPool pool, boolean weighted) {
-    EdgeRuns runs = new PageCodec(pool).readPages(pages, weighted).groupBySource(pool);
-    long[] ids = replaceIds(runs);
+    EdgeRuns runs = SourceGrouper.readGroups(pages, pool, weighted);
+    long[] ids = replaceIds(runs, runs.sources);
     int[] order = pool.computeOrder(ids, ids.length);
     ids = Permutations.gatherLongs(ids, order);
     int[] ranks = Permutations.invertOrder(order);
@@ -38,20 +39,21 @@ record RankedEdges(List<Piece> pages, long[] sortedIds, int[] numbers, long[] cl
   /** The sources, each of which has one run, have the first numbers, in the order of their keys. */
   static RankedEdges rankInKeyOrder(List<Piece> pages, IdPool pool, boolean weighted) {
     EdgeRuns runs = new PageCodec(pool).readPages(pages, weighted);
-    runs = runs.reorderRuns(INTEGERS.computeOrder(runs.keys, runs.runCount));
+    int[] runOrder = INTEGERS.computeOrder(runs.keys, runs.runCount);
     runs.keys = new long[0];
-    long[] ids = replaceIds(runs);
+    long[] ids = replaceIds(runs, Permutations.gatherLongs(runs.sources, runOrder));
     int[] order = pool.computeOrder(ids, ids.length);
     return new RankedEdges(
-        new PageCodec(INTEGERS).encodePages(runs),
+        new PageCodec(INTEGERS).encodePages(runs, runOrder),
         Permutations.gatherLongs(ids, order),
         order,
         Arrays.copyOf(ids, runs.runCount));
   }
 
-  /** Replaces each id by its index in the result, which starts with the sources. */
-  private static long[] replaceIds(EdgeRuns runs) {
+  /** Replaces each id by its index in the result, which starts with {@code sortedSources}. */
+  private static long[] replaceIds(EdgeRuns runs, long[] sortedSources) {
     IdTable table = new IdTable(runs.runCount + runs.getEdgeCount() / 8);
+    int[] _ = table.addIds(sortedSources, runs.runCount);
     table.replaceIds(runs.sources, runs.runCount);
     table.replaceIds(runs.targets, runs.getEdgeCount());
     return table.listIds();

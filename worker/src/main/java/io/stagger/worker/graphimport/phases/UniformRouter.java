@@ -1,11 +1,9 @@
 package io.stagger.worker.graphimport.phases;
 
-import static io.stagger.worker.graphimport.pieces.IntegerIdPool.INTEGERS;
-
+import io.stagger.worker.graphimport.pieces.EdgePartitioner;
 import io.stagger.worker.graphimport.pieces.EdgeRuns;
-import io.stagger.worker.graphimport.pieces.IdRanges;
-import io.stagger.worker.graphimport.pieces.PageCodec;
 import io.stagger.worker.pipeline.TaskContext;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -22,24 +20,44 @@ final class UniformRouter {
   private final TaskContext context;
   private final int rangeCount;
   private final long maxSegmentEdgeCount;
-  private final EdgeRuns segment;
+  private final EdgePartitioner segment;
+  private int[] ranges = IntArrays.EMPTY_ARRAY;
   private int bitCount;
   private int segmentCount;
 
-  UniformRouter(TaskContext context, boolean weighted, int rangeCount, long maxSegmentEdgeCount) {
+  /** Clears {@code segment}, which has {@code rangeCount} partitions. */
+  UniformRouter(
+      TaskContext context, EdgePartitioner segment, int rangeCount, long maxSegmentEdgeCount) {
     this.context = context;
+    this.segment = segment;
     this.rangeCount = rangeCount;
     this.maxSegmentEdgeCount = maxSegmentEdgeCount;
-    segment = new EdgeRuns(weighted, 0, 0);
+    segment.clearEdges();
   }
 
-  /** Divides the ids with {@code bitCount} bits equally. Those with 64 bits are signed. */
+  /**
+   * Divides the ids with {@code bitCount} bits equally, by their highest 32 bits. Those with 64
+   * bits are signed.
+   */
   static long[] computeSplitters(int bitCount, int rangeCount) {
-    long firstId = bitCount == Long.SIZE ? Long.MIN_VALUE : 0;
-    long step = Long.divideUnsigned(-1L >>> (Long.SIZE - bitCount), rangeCount);
     long[] splitters = new long[rangeCount - 1];
-    Arrays.setAll(splitters, index -> firstId + step * (index + 1));
+    for (int range = 1; range < rangeCount; range++) {
+      long prefix = Math.ceilDiv((long) range << Integer.SIZE, rangeCount);
+      splitters[range - 1] =
+          bitCount >= Integer.SIZE
+              ? (prefix << (bitCount - Integer.SIZE)) + getFirstId(bitCount)
+              : Math.ceilDiv(prefix, 1L << (Integer.SIZE - bitCount));
+    }
     return splitters;
+  }
+
+  /** Stores the range among {@link #computeSplitters} of the first {@code count} {@code ids}. */
+  static void computeRanges(long[] ids, int count, int bitCount, int rangeCount, int[] ranges) {
+    long firstId = getFirstId(bitCount);
+    for (int index = 0; index < count; index++) {
+      long prefix = (ids[index] - firstId) << (Long.SIZE - bitCount) >>> Integer.SIZE;
+      ranges[index] = (int) ((prefix * rangeCount) >>> Integer.SIZE);
+    }
   }
 
   /** Returns the width of the routed sources, or 0 if there are none. */
@@ -56,50 +74,51 @@ final class UniformRouter {
     if (rangeCount == 1 || !page.hasSingleEdges) {
       return false;
     }
+    int width = computeWidth(page.sources, page.runCount);
     if (page.runCount >= MIN_TESTED_EDGE_COUNT) {
-      int pageBitCount = findUniformBitCount(page.sources, page.runCount);
-      bitCount = bitCount == 0 ? pageBitCount : bitCount;
-      if (pageBitCount != bitCount) {
+      if ((bitCount > 0 && width != bitCount) || !isUniform(page.sources, page.runCount, width)) {
         return false;
       }
-    }
-    if (bitCount == 0) {
+      bitCount = width;
+    } else if (bitCount == 0 || width > bitCount) {
       return false;
     }
-    if (segment.runCount + page.runCount > maxSegmentEdgeCount) {
+    if (segment.getEdgeCount() + page.runCount > maxSegmentEdgeCount) {
       flushSegment();
     }
-    segment.appendSingleEdges(page);
+    ranges = IntArrays.grow(ranges, page.runCount, 0);
+    computeRanges(page.sources, page.runCount, bitCount, rangeCount, ranges);
+    segment.addPage(page, ranges);
     return true;
   }
 
   void flushSegment() {
-    if (segment.runCount == 0) {
-      return;
+    if (segment.getEdgeCount() > 0) {
+      segment.flushEdges(context, ParsePhase.UNIFORM_PAGES);
+      segmentCount++;
     }
-    IdRanges ranges = new IdRanges(INTEGERS, computeSplitters(bitCount, rangeCount));
-    int[] rangeByRun = ranges.findRanges(segment.sources, segment.runCount);
-    new PageCodec(INTEGERS)
-        .partitionRuns(segment, rangeByRun, rangeCount, context, ParsePhase.UNIFORM_PAGES);
-    segment.runCount = 0;
-    segmentCount++;
   }
 
-  /** Returns the width of the ids if their highest bits are evenly distributed, and otherwise 0. */
-  private static int findUniformBitCount(long[] ids, int count) {
+  private static long getFirstId(int bitCount) {
+    return bitCount == Long.SIZE ? Long.MIN_VALUE : 0;
+  }
+
+  private static int computeWidth(long[] ids, int count) {
     long allBits = 0;
     for (int index = 0; index < count; index++) {
       allBits |= ids[index];
     }
-    int width = Long.SIZE - Long.numberOfLeadingZeros(allBits);
+    return Long.SIZE - Long.numberOfLeadingZeros(allBits);
+  }
+
+  /** Returns whether the highest of the {@code width} bits of the ids are evenly distributed. */
+  private static boolean isUniform(long[] ids, int count, int width) {
     int[] bucketCounts = new int[1 << BUCKET_BITS];
     int shift = Math.max(0, width - BUCKET_BITS);
     for (int index = 0; index < count; index++) {
       bucketCounts[(int) (ids[index] >>> shift)]++;
     }
     int meanCount = count >>> BUCKET_BITS;
-    return Arrays.stream(bucketCounts).allMatch(size -> size > 0 && size <= 3 * meanCount)
-        ? width
-        : 0;
+    return Arrays.stream(bucketCounts).allMatch(size -> size > 0 && size <= 3 * meanCount);
   }
 }

@@ -75,64 +75,48 @@ public final class EdgeRuns {
     return part;
   }
 
-  /** Returns a copy of the runs at the indexes in {@code order}, each of which occurs once. */
-  public EdgeRuns reorderRuns(int[] order) {
-    EdgeRuns result = new EdgeRuns(weighted, 0, getEdgeCount());
-    result.runCount = order.length;
-    result.sources = Permutations.gatherLongs(sources, order);
-    result.keys = hasKeys() ? Permutations.gatherLongs(keys, order) : keys;
-    int[] starts = new int[order.length];
-    int[] newOffsets = new int[order.length + 1];
-    for (int run = 0; run < order.length; run++) {
-      starts[run] = offsets[order[run]];
-      newOffsets[run + 1] = offsets[order[run] + 1] - starts[run];
+  /** Replaces the runs of {@code output} by those at a range of the indexes in {@code order}. */
+  void gatherRuns(int[] order, int from, int to, int edgeCount, EdgeRuns output) {
+    output.reserveRuns(to - from, edgeCount);
+    output.keys = hasKeys() ? LongArrays.grow(output.keys, to - from, 0) : keys;
+    output.runCount = to - from;
+    output.hasSingleEdges = hasSingleEdges;
+    for (int index = from, edge = 0; index < to; index++) {
+      int run = order[index];
+      output.sources[index - from] = sources[run];
+      if (hasKeys()) {
+        output.keys[index - from] = keys[run];
+      }
+      copyEdges(offsets[run], output, edge, getDegree(run));
+      edge += getDegree(run);
+      output.offsets[index - from + 1] = edge;
     }
-    result.offsets = Permutations.accumulateCounts(newOffsets);
-    for (int run = 0; run < order.length; run++) {
-      copyEdges(starts[run], result, newOffsets[run], newOffsets[run + 1] - newOffsets[run]);
-    }
-    return result;
+  }
+
+  /** Removes all runs, and makes room for new ones. */
+  void reserveRuns(int runCapacity, int edgeCapacity) {
+    runCount = 0;
+    sources = LongArrays.grow(sources, runCapacity, 0);
+    offsets = IntArrays.grow(offsets, runCapacity + 1, 0);
+    targets = LongArrays.grow(targets, edgeCapacity, 0);
+    weights = DoubleArrays.grow(weights, weighted ? edgeCapacity : 0, 0);
   }
 
   /**
-   * Returns a copy whose runs are in a stable order by group. It reads sequentially and writes one
-   * stream for each group, which the cache holds. {@link #reorderRuns} would miss it in each read.
+   * Returns a copy of these single edges without keys, in a stable order by group. It reads
+   * sequentially and writes one stream for each group. {@link #gatherRuns} would miss the cache in
+   * each read.
    *
    * @param groupOffsets the {@link Permutations#computeGroupOffsets} of {@code groupByRun}
    */
-  EdgeRuns sortByGroup(int[] groupByRun, int[] groupOffsets) {
-    if (hasSingleEdges && !hasKeys()) {
-      EdgeRuns result = new EdgeRuns(weighted, 0, runCount);
-      result.runCount = runCount;
-      result.hasSingleEdges = true;
-      result.offsets = offsets;
-      result.sources = new long[runCount];
-      Permutations.scatterLongs(sources, groupByRun, groupOffsets.clone(), result.sources);
-      scatterSingleEdges(groupByRun, groupOffsets.clone(), result);
-      return result;
-    }
-    int[] edgeCursors = new int[groupOffsets.length];
-    for (int run = 0; run < runCount; run++) {
-      edgeCursors[groupByRun[run] + 1] += getDegree(run);
-    }
-    Permutations.accumulateCounts(edgeCursors);
-    int[] runCursors = groupOffsets.clone();
-    EdgeRuns result = new EdgeRuns(weighted, runCount, getEdgeCount());
+  EdgeRuns sortSingleEdges(int[] groupByRun, int[] groupOffsets) {
+    EdgeRuns result = new EdgeRuns(weighted, 0, runCount);
     result.runCount = runCount;
-    result.keys = hasKeys() ? new long[runCount] : keys;
-    for (int run = 0; run < runCount; run++) {
-      int group = groupByRun[run];
-      int position = runCursors[group]++;
-      int firstEdge = edgeCursors[group];
-      int degree = getDegree(run);
-      edgeCursors[group] = firstEdge + degree;
-      result.sources[position] = sources[run];
-      result.offsets[position + 1] = firstEdge + degree;
-      if (hasKeys()) {
-        result.keys[position] = keys[run];
-      }
-      copyEdges(offsets[run], result, firstEdge, degree);
-    }
+    result.hasSingleEdges = true;
+    result.offsets = offsets;
+    result.sources = new long[runCount];
+    Permutations.scatterLongs(sources, groupByRun, groupOffsets.clone(), result.sources);
+    scatterSingleEdges(groupByRun, groupOffsets.clone(), result);
     return result;
   }
 
@@ -140,7 +124,7 @@ public final class EdgeRuns {
    * Returns these edges with one run for each source, by ascending id. The edges of a source keep
    * their order. There must be no keys, and this object must not be used afterward.
    */
-  public EdgeRuns groupBySource(IdPool pool) {
+  EdgeRuns groupBySource(IdPool pool) {
     if (isSortedBySource(pool)) {
       mergeAdjacentRuns();
       return this;
@@ -148,18 +132,11 @@ public final class EdgeRuns {
     IdTable table = new IdTable(runCount / 32);
     int[] numbers = table.addIds(sources, runCount);
     long[] ids = table.listIds();
-    int[] order = pool.computeOrder(ids, ids.length);
     int[] cursors = new int[ids.length];
     for (int run = 0; run < runCount; run++) {
       cursors[numbers[run]] += getDegree(run);
     }
-    EdgeRuns result = new EdgeRuns(weighted, ids.length, getEdgeCount());
-    result.runCount = ids.length;
-    for (int run = 0; run < ids.length; run++) {
-      result.sources[run] = ids[order[run]];
-      result.offsets[run + 1] = result.offsets[run] + cursors[order[run]];
-      cursors[order[run]] = result.offsets[run];
-    }
+    EdgeRuns result = createGroups(ids, cursors, pool, weighted, getEdgeCount());
     if (hasSingleEdges) {
       scatterSingleEdges(numbers, cursors, result);
       return result;
@@ -172,28 +149,29 @@ public final class EdgeRuns {
     return result;
   }
 
+  /**
+   * Returns a run for each of {@code ids}, in ascending order and with unset edges. Replaces each
+   * id's entry of {@code degrees} by the index of its first edge.
+   */
+  static EdgeRuns createGroups(
+      long[] ids, int[] degrees, IdPool pool, boolean weighted, int edgeCount) {
+    int[] order = pool.computeOrder(ids, ids.length);
+    EdgeRuns groups = new EdgeRuns(weighted, ids.length, edgeCount);
+    groups.runCount = ids.length;
+    for (int run = 0; run < ids.length; run++) {
+      groups.sources[run] = ids[order[run]];
+      groups.offsets[run + 1] = groups.offsets[run] + degrees[order[run]];
+      degrees[order[run]] = groups.offsets[run];
+    }
+    return groups;
+  }
+
   private void scatterSingleEdges(int[] groups, int[] cursors, EdgeRuns output) {
     int[] weightCursors = weighted ? cursors.clone() : cursors;
     for (int edge = 0; weighted && edge < runCount; edge++) {
       output.weights[weightCursors[groups[edge]]++] = weights[edge];
     }
     Permutations.scatterLongs(targets, groups, cursors, output.targets);
-  }
-
-  /** Appends the runs of {@code other}. Each run of both must have one edge, and no key. */
-  public void appendSingleEdges(EdgeRuns other) {
-    int count = runCount + other.runCount;
-    sources = LongArrays.grow(sources, count);
-    targets = LongArrays.grow(targets, count);
-    weights = DoubleArrays.grow(weights, weighted ? count : 0);
-    offsets = IntArrays.grow(offsets, count + 1);
-    System.arraycopy(other.sources, 0, sources, runCount, other.runCount);
-    other.copyEdges(0, this, runCount, other.runCount);
-    for (int run = runCount + 1; run <= count; run++) {
-      offsets[run] = run;
-    }
-    runCount = count;
-    hasSingleEdges = true;
   }
 
   /** Gives each edge a run of its own. No run may be empty, and the arrays must have room. */

@@ -9,6 +9,9 @@ public final class IdTable {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int BATCH_ID_COUNT = 256;
 
+  /** A smaller table is kept sparse: a collision costs more than its size does. */
+  private static final int CACHED_SLOT_COUNT = 1 << 17;
+
   /** Open addressing. A slot has an id's number plus 1, or is 0. */
   private int[] slots;
 
@@ -30,10 +33,15 @@ public final class IdTable {
   /** Adds the first {@code count} of {@code values}, and returns the number of each. */
   public int[] addIds(long[] values, int count) {
     int[] numbers = new int[count];
-    for (int from = 0; from < count; from += BATCH_ID_COUNT) {
-      addBatch(values, from, Math.min(count, from + BATCH_ID_COUNT), numbers, 0);
-    }
+    addIds(values, count, numbers, 0);
     return numbers;
+  }
+
+  /** As {@link #addIds(long[], int)}, but stores the numbers from {@code offset}. */
+  void addIds(long[] values, int count, int[] numbers, int offset) {
+    for (int from = 0; from < count; from += BATCH_ID_COUNT) {
+      addBatch(values, from, Math.min(count, from + BATCH_ID_COUNT), numbers, -offset);
+    }
   }
 
   /** Adds the first {@code count} of {@code values}, and replaces each by its number. */
@@ -69,7 +77,7 @@ public final class IdTable {
    */
   private void addBatch(long[] values, int from, int to, int[] numbers, int firstIndex) {
     ids = LongArrays.grow(ids, idCount + BATCH_ID_COUNT + 1);
-    if (idCount + BATCH_ID_COUNT > slots.length / 2) {
+    if (idCount + BATCH_ID_COUNT > slots.length / (slots.length < CACHED_SLOT_COUNT ? 8 : 2)) {
       growSlots();
     }
     int missCount = 0;

@@ -135,6 +135,14 @@ public final class PageCodec {
     return pages;
   }
 
+  /** As {@link #encodePages(EdgeRuns)}, for the runs at the indexes in {@code order}. */
+  public List<Piece> encodePages(EdgeRuns runs, int[] order) {
+    List<Piece> pages = new ArrayList<>();
+    EdgeRuns buffer = new EdgeRuns(runs.weighted, 0, 0);
+    gatherPages(runs, order, 0, order.length, buffer, page -> pages.add(page.takePiece()));
+    return pages;
+  }
+
   /** Writes all runs to partition 0 of {@code output}, in pages that stay in the CPU cache. */
   public void storeRuns(EdgeRuns runs, TaskContext context, int output) {
     writePages(runs, 0, runs.runCount, page -> page.flushPiece(context, output, 0));
@@ -144,14 +152,41 @@ public final class PageCodec {
   public void partitionRuns(
       EdgeRuns runs, int[] rangeByRun, int rangeCount, TaskContext context, int output) {
     int[] offsets = Permutations.computeGroupOffsets(rangeByRun, rangeCount);
-    EdgeRuns sorted = runs.sortByGroup(rangeByRun, offsets);
+    boolean scatters = runs.hasSingleEdges && !runs.hasKeys();
+    EdgeRuns buffer =
+        scatters ? runs.sortSingleEdges(rangeByRun, offsets) : new EdgeRuns(runs.weighted, 0, 0);
+    int[] order = scatters ? IntArrays.EMPTY_ARRAY : Permutations.orderByGroup(rangeByRun, offsets);
     for (int range = 0; range < rangeCount; range++) {
       int partition = range;
-      writePages(
-          sorted,
-          offsets[range],
-          offsets[range + 1],
-          page -> page.flushPiece(context, output, partition));
+      Consumer<PieceWriter> flushPage = page -> page.flushPiece(context, output, partition);
+      if (scatters) {
+        writePages(buffer, offsets[range], offsets[range + 1], flushPage);
+      } else {
+        gatherPages(runs, order, offsets[range], offsets[range + 1], buffer, flushPage);
+      }
+    }
+  }
+
+  /** Writes the runs at a range of {@code order}, each page through {@code buffer}. */
+  private void gatherPages(
+      EdgeRuns runs,
+      int[] order,
+      int from,
+      int to,
+      EdgeRuns buffer,
+      Consumer<PieceWriter> flushPage) {
+    for (int start = from, end; start < to; start = end) {
+      int edgeCount = runs.getDegree(order[start]);
+      end = start + 1;
+      while (end < to && runs.getDegree(order[end]) <= MAX_PAGE_EDGE_COUNT - edgeCount) {
+        edgeCount += runs.getDegree(order[end++]);
+      }
+      if (edgeCount > MAX_PAGE_EDGE_COUNT) {
+        writePages(runs, order[start], order[start] + 1, flushPage);
+      } else {
+        runs.gatherRuns(order, start, end, edgeCount, buffer);
+        writePages(buffer, 0, buffer.runCount, flushPage);
+      }
     }
   }
 
@@ -186,6 +221,13 @@ public final class PageCodec {
     runs.hasSingleEdges = true;
     pages.forEach(page -> appendPage(new PieceReader(page), runs));
     return runs;
+  }
+
+  /** Replaces the runs of {@code runs}, which has no keys, by those of one {@code page}. */
+  void readPage(Piece page, EdgeRuns runs) {
+    PageHeader header = PageHeader.readHeader(page);
+    runs.reserveRuns(header.runCount(), header.edgeCount());
+    appendPage(new PieceReader(page), runs);
   }
 
   private long[] indexIds(long[] ids, int from, int to) {

@@ -1,15 +1,18 @@
 package io.stagger.worker.graphimport.phases;
 
+import static io.stagger.worker.graphimport.pieces.IntegerIdPool.INTEGERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stagger.worker.graphimport.ImportSettings.SplitKind;
 import io.stagger.worker.graphimport.phases.PipelineFixture.Result;
 import io.stagger.worker.graphimport.phases.PipelineFixture.Row;
+import io.stagger.worker.graphimport.pieces.IdRanges;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,6 +63,25 @@ class UniformRoutingTest {
     assertEquals(edges.stream().map(Row::formatLine).sorted().toList(), result.listEdgeLines());
     assertThat(result.listIds()).doesNotHaveDuplicates();
     assertThat(result.statistics().containsKey(RoutePhase.NAME)).isEqualTo(routes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 700", "20, 7", "32, 490", "33, 3", "63, 12000", "64, 1", "64, 1210"})
+  void computedRangesMatchTheSplitters(int bitCount, int rangeCount) {
+    long[] splitters = UniformRouter.computeSplitters(bitCount, rangeCount);
+    long firstId = bitCount == Long.SIZE ? Long.MIN_VALUE : 0;
+    long lastId = firstId + (-1L >>> (Long.SIZE - bitCount));
+    long[] ids =
+        LongStream.concat(
+                LongStream.of(firstId, lastId),
+                LongStream.of(splitters).flatMap(id -> LongStream.of(id - 1, id)))
+            .filter(id -> id <= lastId)
+            .toArray();
+    int[] ranges = new int[ids.length];
+
+    UniformRouter.computeRanges(ids, ids.length, bitCount, rangeCount, ranges);
+
+    assertThat(ranges).isEqualTo(new IdRanges(INTEGERS, splitters).findRanges(ids, ids.length));
   }
 
   private static List<Row> createRows(int bitCount, int edgeCount, String variant) {
