@@ -1,5 +1,6 @@
 package io.stagger.worker.exact;
 
+import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.ShardedRoundJob;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.Manifest;
@@ -135,6 +136,9 @@ final class JobRunner<M> implements FailureDetector.Listener {
   }
 
   private void onState(RoundState<M> state) {
+    if (state.getPhase() == Phase.FINISHED) {
+      context.cacheFinishedModel(() -> job.listModelParts(state.model()));
+    }
     if (driver == null) {
       driver = new RoundDriver<>(services, points, models, catchUp, lossEpoch, state);
       driver.start();

@@ -1,5 +1,6 @@
 package io.stagger.worker.export;
 
+import io.stagger.api.exact.ModelPart;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart;
 import io.stagger.formats.output.ResultWriter;
@@ -20,9 +21,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each machine the whole array that a client reads for a warm start. In each group, one
- * <em>relay</em> reads a block of the model and serves its centroids to the others. So a holder
- * sends a block once for each group, and every worker forwards about one copy of the array.
+ * Gives each machine the whole array that a client reads for a warm start. A worker that still has
+ * the finished model writes the array from memory. For the others, one <em>relay</em> in each group
+ * reads a block of the model and serves its centroids. So a holder sends a block once for each
+ * group, and every worker forwards about one copy of the array.
  */
 final class CentroidBroadcast {
   static final String ARRAY_NAME = "centroids";
@@ -56,10 +58,31 @@ final class CentroidBroadcast {
     column = topology.getColumn(topology.getLocalWorker());
   }
 
-  /** Once {@code writer} is finished, {@code onDurable} gets whether the model has centroids. */
-  void writeCentroids(ResultWriter writer, Consumer<Boolean> onDurable) {
-    download = new Download(writer, onDurable);
-    download.startReads();
+  /**
+   * Once {@code writer} is finished, {@code onDurable} gets whether the model has centroids.
+   *
+   * @param localModel the parts from which the model's blocks were written, or none
+   */
+  void writeCentroids(
+      ResultWriter writer, List<ModelPart> localModel, Consumer<Boolean> onDurable) {
+    if (localModel.isEmpty()) {
+      download = new Download(writer, onDurable);
+      download.startReads();
+    } else {
+      executor.runBlocking(() -> writeLocalModel(writer, localModel), onDurable);
+    }
+  }
+
+  private static boolean writeLocalModel(ResultWriter writer, List<ModelPart> model) {
+    boolean hasCentroids = false;
+    for (ModelPart part : model) {
+      // The writer needs values in byte buffers.
+      List<ResultPart> slices = ResultCodec.decode(encodeCentroids(part.listResultParts()));
+      writer.writeArraySlices(slices);
+      hasCentroids |= !slices.isEmpty();
+    }
+    writer.finish();
+    return hasCentroids;
   }
 
   void onRequest(int sender, int blockIndex) {
@@ -79,7 +102,7 @@ final class CentroidBroadcast {
             executor.submitTask(
                 TaskExecutor.Priority.NORMAL,
                 "select centroids",
-                () -> selectCentroids(block),
+                () -> encodeCentroids(ResultCodec.decode(block)).asByteBuffer(),
                 selected -> {
                   relayedSlices.put(blockIndex, selected);
                   waiting.forEach(worker -> onRequest(worker, blockIndex));
@@ -90,13 +113,11 @@ final class CentroidBroadcast {
     Objects.requireNonNull(download).writeSlices(slices);
   }
 
-  private static ByteBuffer selectCentroids(MemorySegment block) {
+  private static MemorySegment encodeCentroids(List<ResultPart> parts) {
     return ResultCodec.encode(
-            ResultCodec.decode(block).stream()
-                .filter(
-                    part -> part instanceof ResultPart.ArraySlice && part.name().equals(ARRAY_NAME))
-                .toList())
-        .asByteBuffer();
+        parts.stream()
+            .filter(part -> part instanceof ResultPart.ArraySlice && part.name().equals(ARRAY_NAME))
+            .toList());
   }
 
   private static ExportMessage createMessage(ExportMessage.Kind kind, int blockIndex) {

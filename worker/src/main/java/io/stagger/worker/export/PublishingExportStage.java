@@ -172,8 +172,13 @@ final class PublishingExportStage extends ResultStage {
 
   private void writeCentroids(ResultWriter writer) {
     writingCount++;
+    // The scope of a block is the attempt that has written it.
     centroids.writeCentroids(
         writer,
+        listModelBlocks().stream()
+            .findFirst()
+            .map(block -> context.takeFinishedModel(block.getId().getScope()))
+            .orElse(List.of()),
         hasCentroids -> {
           if (hasCentroids) {
             resultNames.add(CentroidBroadcast.ARRAY_NAME + ".npy");

@@ -41,6 +41,7 @@ final class AttemptTable {
   private final WorkerEnvironment environment;
   private final AttemptHost host;
   private final ComputeThreads computeThreads;
+  private final FinishedModelCache finishedModel;
   private final Map<Long, StageAttempt> attempts = new LinkedHashMap<>();
   private final Map<String, SharedJobState> jobStates = new HashMap<>();
   private final List<AttemptReport> finalReports = new ArrayList<>();
@@ -61,6 +62,7 @@ final class AttemptTable {
     this.host = host;
     computeThreads =
         new ComputeThreads(environment.loop(), environment.computePool().getThreadCount());
+    finishedModel = new FinishedModelCache(environment.loop());
     environment.store().setComputeProbe(computeThreads::isOnlyThreadBusy);
   }
 
@@ -108,10 +110,13 @@ final class AttemptTable {
     if (assignment.getKind() == StageKind.STAGE_KIND_IMPORT) {
       releaseCache(assignment.getJobId());
     }
+    if (assignment.getKind() == StageKind.STAGE_KIND_ITERATE) {
+      finishedModel.clear();
+    }
     SharedJobState jobState =
         jobStates.computeIfAbsent(assignment.getJobId(), _ -> new SharedJobState());
     StageAttempt attempt =
-        new StageAttempt(environment, host, computeThreads, assignment, jobState);
+        new StageAttempt(environment, host, computeThreads, assignment, jobState, finishedModel);
     attempts.put(attemptId, attempt);
     encodeHaltReport();
     attempt.start();

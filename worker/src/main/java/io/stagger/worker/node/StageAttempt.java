@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
+import io.stagger.api.exact.ModelPart;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.AttemptReport;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +51,7 @@ final class StageAttempt implements StageContext {
   private final StageAssignment assignment;
   private final int workerIndex;
   private final SharedJobState jobState;
+  private final FinishedModelCache finishedModel;
   private final int initialDamageCount;
   private final PartitionGroups groups;
   private final AttemptLoop loop;
@@ -70,13 +73,15 @@ final class StageAttempt implements StageContext {
       AttemptHost host,
       ComputeThreads computeThreads,
       StageAssignment assignment,
-      SharedJobState jobState) {
+      SharedJobState jobState,
+      FinishedModelCache finishedModel) {
     this.environment = environment;
     runningTasks = new RunningTasks(environment.computePool(), /* interruptsTasks= */ true);
     blockingTasks = new RunningTasks(environment.blockingPool(), /* interruptsTasks= */ false);
     this.host = host;
     this.assignment = assignment;
     this.jobState = jobState;
+    this.finishedModel = finishedModel;
     initialDamageCount = jobState.evictDamagedMappings();
     placement = Placement.of(assignment);
     workerIndex = placement.findSlot(environment.network().getLocalPeer().incarnation());
@@ -305,6 +310,19 @@ final class StageAttempt implements StageContext {
   @Override
   public Map<BlockId, Object> getJobCache() {
     return jobState.cache();
+  }
+
+  @Override
+  public void cacheFinishedModel(Supplier<List<ModelPart>> parts) {
+    // The class loader of a jar closes with the attempt.
+    if (!(getAlgorithm().getClass().getClassLoader() instanceof JarClassLoader)) {
+      finishedModel.putParts(assignment.getAttemptId(), parts.get());
+    }
+  }
+
+  @Override
+  public List<ModelPart> takeFinishedModel(long attemptId) {
+    return finishedModel.takeParts(attemptId);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.stagger.worker.stage;
 
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
+import io.stagger.api.exact.ModelPart;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.transport.grid.UnitSlots;
 import io.stagger.transport.proto.BlockId;
@@ -9,7 +10,9 @@ import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.runtime.EventLoop;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -66,6 +69,12 @@ public interface StageContext extends StageLinks, StageThreads, StageControl {
    * partition here, so iteration starts without reading it back.
    */
   Map<BlockId, Object> getJobCache();
+
+  /** Offers the model with which this attempt finishes to {@link #takeFinishedModel}. */
+  void cacheFinishedModel(Supplier<List<ModelPart>> parts);
+
+  /** Returns the finished model of {@code attemptId} once, or no parts if this worker lacks it. */
+  List<ModelPart> takeFinishedModel(long attemptId);
 
   /** Pauses the worker for a full garbage collection, which frees unreachable native segments. */
   void releaseNativeMemory();
