@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Workers vanish with their disks, one at a time and in a burst, and empty ones join. The churn
@@ -82,9 +81,6 @@ class ChurnSimulationTest {
 
   /** A round takes longer than the mean interval between two losses. */
   @Test
-  @ExpectedToFail(
-      value = "a job is still running at the time limit",
-      withExceptions = AssertionError.class)
   void kMeansWithLongRoundsCompletes(@TempDir Path directory) throws IOException {
     for (long seed : new long[] {8, 2, 3, 4, 5}) {
       ChurnSimulationTest simulation = new ChurnSimulationTest();

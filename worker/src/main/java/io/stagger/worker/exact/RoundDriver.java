@@ -197,10 +197,8 @@ final class RoundDriver<M>
     result.discardSliceBlocks();
     ownership.applyPlacement(previous, current);
     store.addHomePartitions();
-    for (int worker : lostWorkers) {
-      router.onWorkerLost(worker);
-      stealer.removePeer(worker);
-    }
+    router.recordLoss();
+    IntStream.of(lostWorkers).forEach(stealer::removePeer);
     modelWriter.replaceSilentWriters();
     if (scheduler.hasRevokedSums()) {
       startRound(state);
@@ -314,7 +312,7 @@ final class RoundDriver<M>
       hints.addAvoidedWorkers(self);
     }
     if (topology.getPlacement().getBindingEpoch(self) > 0) {
-      hints.addJoinedWorkers(self);
+      hints.addJoinedWriters(topology.getPlacement().getBlockWriter(self));
     }
     return hints.build();
   }

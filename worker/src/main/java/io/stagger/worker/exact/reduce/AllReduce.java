@@ -50,7 +50,7 @@ public final class AllReduce<M> {
   }
 
   private final ReduceRouter router;
-  private final TaskExecutor executor;
+  private final GroupSumQueue sumQueue;
   private final int sliceCount;
   private final Listener listener;
   private final TotalStore totals;
@@ -65,7 +65,7 @@ public final class AllReduce<M> {
       RoundState<M> firstState,
       Listener listener) {
     this.router = router;
-    this.executor = executor;
+    sumQueue = new GroupSumQueue(executor);
     this.sliceCount = sliceCount;
     this.listener = listener;
     totals = new TotalStore(router);
@@ -107,7 +107,7 @@ public final class AllReduce<M> {
     } else {
       roles
           .groupReducers()
-          .computeIfAbsent(header.getRole(), role -> new GroupReducer(router, executor, id, role))
+          .computeIfAbsent(header.getRole(), role -> new GroupReducer(router, sumQueue, id, role))
           .onPartial(sender, partial);
     }
   }

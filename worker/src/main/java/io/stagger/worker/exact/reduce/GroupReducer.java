@@ -5,8 +5,6 @@ import io.stagger.worker.exact.proto.Update;
 import io.stagger.worker.exact.state.ShardUpdates;
 import io.stagger.worker.exact.state.ShardUpdates.ShardUpdate;
 import io.stagger.worker.runtime.Messenger;
-import io.stagger.worker.runtime.TaskExecutor;
-import io.stagger.worker.runtime.TaskExecutor.Priority;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupReducer {
   private final ReduceRouter router;
-  private final TaskExecutor executor;
+  private final GroupSumQueue sumQueue;
   private final Fanout upperFanout;
   private final UpdatePublisher publisher;
   private final PartialSender upperLevel;
@@ -47,9 +45,9 @@ final class GroupReducer {
   /** Changes whenever the partials that are being added become obsolete. */
   private int generation;
 
-  GroupReducer(ReduceRouter router, TaskExecutor executor, ReduceId id, int role) {
+  GroupReducer(ReduceRouter router, GroupSumQueue sumQueue, ReduceId id, int role) {
     this.router = router;
-    this.executor = executor;
+    this.sumQueue = sumQueue;
     upperFanout = router.createRootFanout(role);
     publisher = new UpdatePublisher(router, id, role);
     upperLevel = new PartialSender(router, upperFanout, id);
@@ -125,12 +123,10 @@ final class GroupReducer {
   }
 
   private void forwardSum(List<PartialSums> partials) {
-    PartialSums merged = PartialSums.mergeAll(partials);
     int taskGeneration = generation;
-    executor.submitTask(
-        Priority.URGENT,
-        "reduce group",
-        () -> merged.addShards(upperFanout),
+    sumQueue.addShards(
+        PartialSums.mergeAll(partials),
+        upperFanout,
         sum -> {
           if (taskGeneration == generation) {
             upperLevel.sendPartial(sum);

@@ -77,7 +77,7 @@ public record PartialSums(
     annotations.setRoleHints(
         RoleHints.newBuilder()
             .addAllAvoidedWorkers(new TreeSet<>(hints.getAvoidedWorkersList()))
-            .addAllJoinedWorkers(new TreeSet<>(hints.getJoinedWorkersList())));
+            .addAllJoinedWriters(new TreeSet<>(hints.getJoinedWritersList())));
     return new PartialSums(
         slices,
         partials.stream().anyMatch(PartialSums::isBackup),

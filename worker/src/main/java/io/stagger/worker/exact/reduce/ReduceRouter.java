@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -44,8 +45,13 @@ public final class ReduceRouter {
   private final Fanout groupFanout;
   private final int rootsPerShard;
   private final BitSet avoidedWorkers = new BitSet();
-  private final BitSet joinedWorkers = new BitSet();
-  private long roundStartNanos;
+
+  /** The block writers of the joiners that have a model. A slot's next worker has another one. */
+  private Set<Integer> joinedWriters = Set.of();
+
+  // The start of the round or its last loss, and the longest earlier period without a loss.
+  private long periodStartNanos;
+  private long longestPeriodNanos;
 
   public ReduceRouter(
       EventLoop loop,
@@ -74,22 +80,24 @@ public final class ReduceRouter {
   }
 
   public void startRound(RoleHints hints) {
-    roundStartNanos = loop.nanoTime();
+    periodStartNanos = loop.nanoTime();
+    longestPeriodNanos = 0;
     avoidedWorkers.clear();
     hints.getAvoidedWorkersList().forEach(avoidedWorkers::set);
-    joinedWorkers.clear();
-    hints.getJoinedWorkersList().forEach(joinedWorkers::set);
+    joinedWriters = Set.copyOf(hints.getJoinedWritersList());
   }
 
-  /** The next worker in the slot of {@code worker} has no role until a round's hints name it. */
-  public void onWorkerLost(int worker) {
-    joinedWorkers.clear(worker);
+  /** A loss restarts the late timeouts, so they must not outgrow the periods between losses. */
+  public void recordLoss() {
+    longestPeriodNanos = measureLongestPeriod();
+    periodStartNanos = loop.nanoTime();
   }
 
   /** Returns whether {@code worker} has no model yet, or is leaving and known to all as avoided. */
   public boolean isExcluded(int worker) {
     Placement placement = topology.getPlacement();
-    return (placement.getBindingEpoch(worker) > 0 && !joinedWorkers.get(worker))
+    return (placement.getBindingEpoch(worker) > 0
+            && !joinedWriters.contains(placement.getBlockWriter(worker)))
         || (placement.isLeaving(worker) && avoidedWorkers.get(worker));
   }
 
@@ -238,9 +246,12 @@ public final class ReduceRouter {
    * Runs {@code action} when a reducer should pass on what it has, without the missing partials.
    */
   Cancellable scheduleLateTimeout(Runnable action) {
-    long elapsedNanos = loop.nanoTime() - roundStartNanos;
     return loop.schedule(
-        Duration.ofNanos(Math.max(MIN_LATE_TIMEOUT_NANOS, elapsedNanos / 4)), action);
+        Duration.ofNanos(Math.max(MIN_LATE_TIMEOUT_NANOS, measureLongestPeriod() / 4)), action);
+  }
+
+  private long measureLongestPeriod() {
+    return Math.max(longestPeriodNanos, loop.nanoTime() - periodStartNanos);
   }
 
   private static int countRoles(int candidateCount) {
