@@ -50,21 +50,33 @@ public final class GroupBounds {
   /** Those of all rows for slot 0, then for slot 1, and so on. */
   final float[] references;
 
-  /** The float32 bits of level 0. */
+  /** The float32 bits of level 0, or 0 before the first search. */
   int baseBits;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing prefetches.
   private int checksum;
 
-  /** Creates bounds that all fail. {@code typicalScore} sets the range of the levels. */
-  public GroupBounds(int centroidCount, int rowCount, float typicalScore) {
+  /** Creates bounds that all fail. */
+  public GroupBounds(int centroidCount, int rowCount) {
     entries = new short[getPaddedCount(centroidCount)];
     renewedMasks = new short[entries.length / VectorShapes.LANES];
     references = new float[SLOT_COUNT * rowCount];
+    clear();
+  }
+
+  /** Makes all bounds fail, for other rows. */
+  public void clear() {
     Arrays.fill(modelIds, NetDrifts.NO_MODEL);
-    baseBits =
-        Float.floatToRawIntBits(
-            Math.max(Float.MIN_NORMAL, Math.scalb(typicalScore, -LOWER_EXPONENT_COUNT)));
+    baseBits = 0;
+  }
+
+  /** Sets the range of the levels, unless a search has done so since {@link #clear}. */
+  public void chooseRangeIfEmpty(float typicalScore) {
+    if (baseBits == 0) {
+      baseBits =
+          Float.floatToRawIntBits(
+              Math.max(Float.MIN_NORMAL, Math.scalb(typicalScore, -LOWER_EXPONENT_COUNT)));
+    }
   }
 
   public static int computeEncodedBytes(int centroidCount, int rowCount) {

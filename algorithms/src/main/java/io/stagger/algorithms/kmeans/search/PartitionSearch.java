@@ -210,7 +210,7 @@ public final class PartitionSearch {
     }
     @Nullable GroupBounds[] bounds = findBounds();
     for (int group = 0; bounds != null && group < groupCount; group++) {
-      GroupBounds restored = new GroupBounds(context.shape.centroidCount(), getRowCount(group), 1);
+      GroupBounds restored = new GroupBounds(context.shape.centroidCount(), getRowCount(group));
       restored.readFrom(source);
       bounds[group] = restored;
     }
@@ -300,7 +300,11 @@ public final class PartitionSearch {
           && countFailures(groupCount / 2, sample) <= MAX_FAILED_SHARE * centroidCount) {
         return;
       }
-      Arrays.fill(bounds, null);
+      for (GroupBounds groupBounds : bounds) {
+        if (groupBounds != null) {
+          groupBounds.clear();
+        }
+      }
       isSorted = isTiled || pruning == Pruning.SORTED;
       if (isTiled) {
         RowOrder.sortByPosition(rows, order);
@@ -369,10 +373,11 @@ public final class PartitionSearch {
       } else {
         GroupBounds groupBounds = bounds[group];
         if (groupBounds == null) {
-          float typicalScore = screen.getMaxNorm() * screen.getMaxNorm() + index.medianSquaredNorm;
-          groupBounds = new GroupBounds(centroidCount, getRowCount(group), typicalScore);
+          groupBounds = new GroupBounds(centroidCount, getRowCount(group));
           bounds[group] = groupBounds;
         }
+        groupBounds.chooseRangeIfEmpty(
+            screen.getMaxNorm() * screen.getMaxNorm() + index.medianSquaredNorm);
         screen.screenLabels(encoding);
         count = screen.screenFailures(encoding, index.getDrifts(), groupBounds);
       }
