@@ -86,8 +86,8 @@ public final class FailureDetector {
 
   /** Raises the timeout for a stage in which a probe can wait {@code delay} behind bulk data. */
   public void setQueueDelay(Duration delay) {
-    minTimeoutTicks =
-        Math.clamp(delay.dividedBy(TICK_INTERVAL), MIN_TIMEOUT_TICKS, Integer.MAX_VALUE >> 8);
+    long ticks = delay.toNanos() / TICK_INTERVAL.toNanos();
+    minTimeoutTicks = Math.clamp(ticks, MIN_TIMEOUT_TICKS, Integer.MAX_VALUE >> 8);
   }
 
   public int getTimeoutTicks() {

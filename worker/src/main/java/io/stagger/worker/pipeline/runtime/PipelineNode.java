@@ -189,11 +189,12 @@ public final class PipelineNode implements FailureDetector.Listener {
 
   @Override
   public void onTick() {
+    // Duration's own products and quotients use BigDecimal, which is too slow for each tick.
     Duration age = Duration.ofNanos(services.loop.nanoTime() - startNanos);
-    Duration silence = SILENCE_PER_WORKER.multipliedBy(topology.getWorkerCount());
+    Duration silence = Duration.ofNanos(SILENCE_PER_WORKER.toNanos() * topology.getWorkerCount());
     // With second copies of the outputs, a suspicion repeats almost nothing.
     services.detector.setQueueDelay(
-        usesReplicas ? silence : silence.plus(age.dividedBy(AGE_DIVISOR)));
+        usesReplicas ? silence : silence.plusNanos(age.toNanos() / AGE_DIVISOR));
     // The first phase exchanges nothing, so its end has time for the handshakes.
     if (chain.getStepCount() == 1
         && age.compareTo(REQUEST_DELAY) > 0
