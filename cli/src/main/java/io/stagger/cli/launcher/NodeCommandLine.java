@@ -27,10 +27,7 @@ final class NodeCommandLine {
     ProcessBuilder builder = new ProcessBuilder();
     List<String> command = builder.command();
     boolean isWorker = node.role() == Node.Role.WORKER;
-    boolean hasLowPriority =
-        isWorker
-            && settings.getWorkerCount()
-                > MAX_WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors();
+    boolean hasLowPriority = isWorker && isOversubscribed(settings);
     // A session of its own keeps the terminal's signals from the node. macOS has no setsid.
     // Linux's autogroup scheduling applies nice values only within one session.
     if (System.getProperty("os.name").equals("Linux") && !(attached && hasLowPriority)) {
@@ -76,6 +73,11 @@ final class NodeCommandLine {
         .redirectOutput(ProcessBuilder.Redirect.appendTo(node.getLogFile().toFile()));
   }
 
+  private static boolean isOversubscribed(Settings settings) {
+    return settings.getWorkerCount()
+        > MAX_WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors();
+  }
+
   /** A supervisor outlives the launch script's check of the cache's files. */
   private static String selectWorkerAotOption() {
     String option = System.getProperty("stagger.workerAotOption", "");
@@ -104,6 +106,9 @@ final class NodeCommandLine {
       command.add(toOptionFileArgument("one-thread-worker.options"));
       command.add(
           "-XX:CompilerDirectivesFile=" + getOptionFile("one-thread-worker-directives.json"));
+      if (!isOversubscribed(settings)) {
+        command.add(toOptionFileArgument("early-compilation.options"));
+      }
     }
     if (dataBytes < SMALL_WORKER_BYTES) {
       command.addAll(List.of("-Xms16m", "-Xmn8m", "-XX:TrimNativeHeapInterval=10000"));
