@@ -56,26 +56,6 @@ class PreemptionScenarioTest extends EphemeralScenario {
     kMeans.checkFinalResult(client.readRound(jobId, false));
   }
 
-  /** Each change that vacates a slot costs a graph job an exchange of all totals. */
-  @Test
-  void workersThatGetTheirNoticeTogetherLeaveAGraphJobInOneChange() {
-    startPools(3, 15, 2);
-    importDataset(workload.createSpec());
-    setSlowdown(100);
-    String jobId = submitJob(createStoredSpec(workload));
-    runUntil(() -> getJob(jobId).getSummary().getRounds() > 0);
-
-    List.of(0, 3, 6, 9).forEach(index -> preemptWorker(cluster.listWorkers().get(index)));
-    runUntil(() -> getLastStage(jobId).getLiveMembers().cardinality() == 11);
-
-    assertThat(getLastStage(jobId).getAttempt().getChangesList())
-        .filteredOn(change -> change.getLostMembersCount() > 0)
-        .hasSize(1);
-    setSlowdown(1);
-    assertThat(awaitEnd(jobId).getFailure().getMessage()).isEmpty();
-    workload.checkFinalResult(client.readRound(jobId, false));
-  }
-
   @Test
   void blocksWithoutASafeCopyGoFirst() {
     startPools(4, 4, 2);

@@ -76,9 +76,9 @@ final class AttemptScheduler {
   void beginReconciliation(List<JobRecord> activeJobs) {
     List<String> activeIds = activeJobs.stream().map(JobRecord::getId).toList();
     earliestStartNanosByJob.keySet().retainAll(activeIds);
-    List<Long> attemptIds = jobs.listRunningStages().stream().map(JobStage::getAttemptId).toList();
-    startNanosByAttempt.keySet().retainAll(attemptIds);
-    binder.retainAttempts(attemptIds);
+    startNanosByAttempt
+        .keySet()
+        .retainAll(jobs.listRunningStages().stream().map(JobStage::getAttemptId).toList());
     brokenLinks.retainJobs(activeIds);
     failingHosts.retainJobs(activeIds);
     grids.retainJobs(activeIds);

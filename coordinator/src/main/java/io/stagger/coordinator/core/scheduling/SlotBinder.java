@@ -10,17 +10,12 @@ import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.grid.SlotTable;
 import io.stagger.transport.grid.UnitSlots;
-import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.SlotBinding;
-import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -41,22 +36,12 @@ final class SlotBinder {
           (last, joiner) -> last.getFailureDomain().equals(joiner.getFailureDomain()),
           (_, _) -> true);
 
-  /** A third of the shortest notice that providers give. */
-  private static final Duration MAX_VACANCY_DELAY = Duration.ofSeconds(10);
-
   private final Term term;
   private final WorkerSessions sessions;
-
-  /** By attempt: since when a slot that has handed over has waited for other leaving slots. */
-  private final Map<Long, Long> waitStartNanosByAttempt = new HashMap<>();
 
   SlotBinder(Term term, WorkerSessions sessions) {
     this.term = term;
     this.sessions = sessions;
-  }
-
-  void retainAttempts(List<Long> attemptIds) {
-    waitStartNanosByAttempt.keySet().retainAll(attemptIds);
   }
 
   /** Returns whether it has proposed a change. Only {@code eligible} workers may join. */
@@ -69,7 +54,9 @@ final class SlotBinder {
       }
     }
     if (change.getLeavingSlotsCount() == 0) {
-      change.addAllLostMembers(chooseVacatedSlots(stage, slots));
+      slots.getLiveSlots().stream()
+          .filter(slot -> canVacate(stage, slots, slot))
+          .forEach(change::addLostMembers);
     }
     change.addAllBindings(chooseBindings(stage, slots, eligible));
     if (change.build().equals(PlacementChange.getDefaultInstance())) {
@@ -106,29 +93,6 @@ final class SlotBinder {
   private boolean isDraining(WorkerInfo worker) {
     WorkerRecord record = term.getState().getWorkers().findIncarnation(worker.getIncarnation());
     return record != null && record.getDraining();
-  }
-
-  /**
-   * Each change that vacates a slot restarts a graph iteration's exchange of all totals, and the
-   * moves of the other leaving slots. So those of a burst wait for each other.
-   */
-  private List<Integer> chooseVacatedSlots(JobStage stage, SlotTable slots) {
-    List<Integer> readySlots =
-        slots.getLiveSlots().stream()
-            .filter(slot -> canVacate(stage, slots, slot))
-            .boxed()
-            .toList();
-    if (readySlots.isEmpty()
-        || stage.getKind() != StageKind.STAGE_KIND_ITERATE
-        || stage.job().getSpec().getDatasetKind() != DatasetKind.DATASET_KIND_GRAPH
-        || slots.getLiveSlots().stream()
-            .allMatch(slot -> !slots.isLeaving(slot) || hasHandedOver(stage, slots, slot))) {
-      waitStartNanosByAttempt.remove(stage.getAttemptId());
-      return readySlots;
-    }
-    long nowNanos = term.getLoop().nanoTime();
-    long startNanos = waitStartNanosByAttempt.computeIfAbsent(stage.getAttemptId(), _ -> nowNanos);
-    return nowNanos - startNanos < MAX_VACANCY_DELAY.toNanos() ? List.of() : readySlots;
   }
 
   /** A slot stays until the handover if the attempt would end without it. */
