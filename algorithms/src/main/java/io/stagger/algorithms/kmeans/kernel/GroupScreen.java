@@ -347,8 +347,10 @@ public final class GroupScreen {
         ScoreBatch batch = batches[index];
         prefixes.multiplier.multiplyRows(
             prefixes, rows, fromIndex, rowCount, batch.prefixBuffer, rows.productAddress);
+        Panel prefix = getPrefix(index);
+        long negativeRows = VectorGaps.findNegativeRows(batch, prefix, fromIndex, rowCount);
         batch.addSurvivors(
-            fromIndex, VectorSurvivors.deferRows(batch, getPrefix(index), fromIndex, rowCount));
+            fromIndex, VectorSurvivors.deferRows(batch, prefix, fromIndex, negativeRows));
         isFlushDue |= batch.getDeferred().isFull();
       }
       screenSurvivors(centroids, isFlushDue ? 1 : MIN_IMMEDIATE_COUNT);

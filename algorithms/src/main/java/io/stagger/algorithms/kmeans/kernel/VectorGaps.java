@@ -58,6 +58,11 @@ final class VectorGaps {
     return negativeRows;
   }
 
+  /** Returns a bit for each row with a negative gap in {@code panel}, and sets no gaps. */
+  static long findNegativeRows(ScoreBatch batch, Panel panel, int fromIndex, int rowCount) {
+    return lowerLaneMinima(batch, panel, fromIndex, rowCount, true, true, false);
+  }
+
   /** Lowers or sets one vector of minima for each row. Returns 0 unless it {@code testsSigns}. */
   private static long lowerLaneMinima(
       ScoreBatch batch,

@@ -22,10 +22,10 @@ final class VectorSurvivors {
   private VectorSurvivors() {}
 
   /**
-   * Takes the products of a panel's prefixes, and defers their survivors. Returns a bit for each
-   * survivor that is not deferred.
+   * Takes the products of a panel's prefixes, and defers {@code survivorRows}. Returns those that
+   * it does not defer.
    */
-  static long deferRows(ScoreBatch batch, Panel prefix, int fromIndex, int rowCount) {
+  static long deferRows(ScoreBatch batch, Panel prefix, int fromIndex, long survivorRows) {
     DeferredSurvivors deferred = batch.getDeferred();
     float[] factors = batch.rows.factors;
     float[] bases = batch.rows.bases;
@@ -40,7 +40,8 @@ final class VectorSurvivors {
     int entryCount = deferred.entryCount;
     int scoreCount = deferred.scoreCount;
     long immediateRows = 0;
-    for (int row = 0; row < rowCount; row++) {
+    for (long rest = survivorRows; rest != 0; rest &= rest - 1) {
+      int row = Long.numberOfTrailingZeros(rest);
       long address = firstAddress + row * ROW_BYTES;
       FloatVector factor = FloatVector.broadcast(FLOATS, factors[fromIndex + row]);
       FloatVector base = FloatVector.broadcast(FLOATS, bases[fromIndex + row]);
@@ -76,7 +77,7 @@ final class VectorSurvivors {
         deferred.indexes[entryCount] = fromIndex + row;
         deferred.columnMasks[entryCount] = mask;
         scoreCount += Integer.bitCount(mask);
-        entryCount += (mask | -mask) >>> (Integer.SIZE - 1);
+        entryCount++;
       }
     }
     deferred.entryCount = entryCount;
