@@ -25,11 +25,21 @@ public final class CacheBudget {
   /** The young generation and the JVM's own memory take more than a fifth of a small worker. */
   private static final long MIN_RESERVED_BYTES = 320 << 20;
 
+  /**
+   * The model's memory is an upper bound, of which a worker mostly needs half. Bounds may take this
+   * part of it, since the garbage collector drops them if it is needed.
+   */
+  private static final int MODEL_BYTES_PER_BORROWED_BYTE = 16;
+
   /** The caches of all jobs of this process, until they are collected. */
   private static final AtomicLong PROCESS_BYTES = new AtomicLong();
 
   private final AtomicLong usedBytes;
   private final long maxBytes;
+
+  /** What {@link #admitCache} may reserve although {@link #maxBytes} has no room. */
+  private final long minBytes;
+
   private final LongSupplier nativeBytes;
   private final AtomicBoolean mayCollectGarbage;
   private final Deque<EvictableCache> evictableCaches = new ConcurrentLinkedDeque<>();
@@ -38,13 +48,18 @@ public final class CacheBudget {
 
   /** Creates a budget of {@code maxBytes}, of which points take {@code pointBytes}. */
   public CacheBudget(long maxBytes, long pointBytes) {
-    this(new AtomicLong(), maxBytes, () -> pointBytes, false);
+    this(new AtomicLong(), maxBytes, 0, () -> pointBytes, false);
   }
 
   private CacheBudget(
-      AtomicLong usedBytes, long maxBytes, LongSupplier nativeBytes, boolean mayCollectGarbage) {
+      AtomicLong usedBytes,
+      long maxBytes,
+      long minBytes,
+      LongSupplier nativeBytes,
+      boolean mayCollectGarbage) {
     this.usedBytes = usedBytes;
     this.maxBytes = maxBytes;
+    this.minBytes = minBytes;
     this.nativeBytes = nativeBytes;
     this.mayCollectGarbage = new AtomicBoolean(mayCollectGarbage);
   }
@@ -59,7 +74,12 @@ public final class CacheBudget {
     long maxBytes =
         Math.clamp(heapBytes - MIN_RESERVED_BYTES, heapBytes / 5 * 3, heapBytes / 5 * 4)
             - modelBytes;
-    return new CacheBudget(PROCESS_BYTES, maxBytes, NATIVE_MEMORY::getMemoryUsed, true);
+    return new CacheBudget(
+        PROCESS_BYTES,
+        maxBytes,
+        modelBytes / MODEL_BYTES_PER_BORROWED_BYTE,
+        NATIVE_MEMORY::getMemoryUsed,
+        true);
   }
 
   /** Returns whether caches may be as large as the points. */
@@ -72,7 +92,7 @@ public final class CacheBudget {
    * necessary. Returns a reference to it, which is empty if the budget is exhausted.
    */
   <T> SoftReference<T> admitCache(T cache, long byteCount) {
-    while (!reserveBytes(byteCount)) {
+    while (!reserveBytes(byteCount, minBytes)) {
       EvictableCache evicted = evictableCaches.pollLast();
       if (evicted == null) {
         return refuseCache();
@@ -86,7 +106,7 @@ public final class CacheBudget {
 
   /** Is {@link #admitCache} for a cache that saves less time for its size, and evicts none. */
   <T> SoftReference<T> admitEvictableCache(T cache, long byteCount) {
-    if (!reserveBytes(byteCount)) {
+    if (!reserveBytes(byteCount, 0)) {
       return refuseCache();
     }
     SoftReference<T> reference = new SoftReference<>(cache);
@@ -94,8 +114,9 @@ public final class CacheBudget {
     return reference;
   }
 
-  private boolean reserveBytes(long byteCount) {
-    if (usedBytes.addAndGet(byteCount) <= maxBytes - nativeBytes.getAsLong()) {
+  private boolean reserveBytes(long byteCount, long minLimitBytes) {
+    if (usedBytes.addAndGet(byteCount)
+        <= Math.max(minLimitBytes, maxBytes - nativeBytes.getAsLong())) {
       return true;
     }
     usedBytes.addAndGet(-byteCount);
