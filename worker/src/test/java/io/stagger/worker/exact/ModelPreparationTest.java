@@ -19,8 +19,7 @@ class ModelPreparationTest {
     ExactScenario scenario = startScenario(1, 1);
     scenario.finishAndVerify();
 
-    int roundCount = scenario.taskCounts.getOrDefault("update model", 0);
-    assertThat(scenario.taskCounts).containsEntry("prepare model", roundCount);
+    assertThat(scenario.taskCounts).containsEntry("prepare model", WORKER_COUNT * (LAST_ROUND + 1));
   }
 
   @Test

@@ -5,6 +5,9 @@ final class SliceTimes {
   /** A shorter window follows a change of speed sooner, but also the differences among slices. */
   private static final int WINDOW_SLICE_COUNT = 16;
 
+  /** A needless move of a whole cache costs less than a late reaction. */
+  private static final int WINDOW_SLICE_COUNT_WITH_WHOLE_CACHE = 4;
+
   /** A high guess would prevent the moves that correct it. */
   private static final double INITIAL_RESTORE_COST = 1.5;
 
@@ -31,7 +34,9 @@ final class SliceTimes {
   }
 
   void recordMap(long nanos) {
-    mapNanos += ((double) nanos - mapNanos) / Math.min(++mapCount, WINDOW_SLICE_COUNT);
+    int windowCount =
+        transfersWholeCache ? WINDOW_SLICE_COUNT_WITH_WHOLE_CACHE : WINDOW_SLICE_COUNT;
+    mapNanos += ((double) nanos - mapNanos) / Math.min(++mapCount, windowCount);
   }
 
   /** Records a map without a usable cache. A single stall at most doubles the sample. */
