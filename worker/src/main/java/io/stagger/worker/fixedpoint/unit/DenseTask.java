@@ -16,10 +16,13 @@ import java.lang.foreign.MemorySegment;
  */
 final class DenseTask {
   /** A candidate has changed this many times as much as the others, relative to its size. */
-  private static final double MIN_ACTIVITY_RATIO = 6;
+  private static final double MIN_ACTIVITY_RATIO = 3;
+
+  /** In a unit of one tile, an extraction is cheap and a push saves little against a sweep. */
+  private static final double MIN_SMALL_UNIT_ACTIVITY_RATIO = 6;
 
   /** New candidates with less than this share of the other activity stay without sparse tasks. */
-  private static final double MAX_UNCOVERED_SHARE = 0.1;
+  private static final double MAX_UNCOVERED_SHARE = 0.2;
 
   private final UnitJob job;
   private final GraphBlock block;
@@ -195,7 +198,11 @@ final class DenseTask {
     // The rounded activities of the slow vertices must not cancel the others.
     otherActivity = Math.max(otherActivity, ShortFloats.MEAN_RELATIVE_ERROR * totalActivity);
     long unitSize = block.getEdgeCount() + (long) SlowSubgraph.VERTEX_SIZE * block.getVertexCount();
-    double threshold = MIN_ACTIVITY_RATIO * otherActivity / unitSize;
+    double minRatio =
+        block.getVertexCount() <= EdgeBuffer.TILE_VERTICES
+            ? MIN_SMALL_UNIT_ACTIVITY_RATIO
+            : MIN_ACTIVITY_RATIO;
+    double threshold = minRatio * otherActivity / unitSize;
     IntArrayList candidates = new IntArrayList();
     int[] offsets = new int[previousValues.length + 1];
     int[] outDegrees = new int[previousValues.length];
