@@ -15,19 +15,25 @@ import java.lang.foreign.MemorySegment;
  * fit in the cache too. Each value is adjusted to match its rounded change, so nothing is lost.
  */
 final class DenseTask {
-  /** A candidate has changed this many times as much as the others, relative to its size. */
-  private static final double MIN_ACTIVITY_RATIO = 3;
+  /**
+   * @param minActivityRatio a candidate has changed this many times as much as the others, relative
+   *     to its size
+   * @param maxUncoveredShare new candidates with less than this share of the other activity stay
+   *     without sparse tasks
+   */
+  private record SelectionRule(double minActivityRatio, double maxUncoveredShare) {}
 
   /** In a unit of one tile, an extraction is cheap and a push saves little against a sweep. */
-  private static final double MIN_SMALL_UNIT_ACTIVITY_RATIO = 6;
+  private static final SelectionRule SMALL_UNIT_RULE = new SelectionRule(6, 0.1);
 
-  /** New candidates with less than this share of the other activity stay without sparse tasks. */
-  private static final double MAX_UNCOVERED_SHARE = 0.2;
+  /** An extraction costs half a task here, so the selection is wide enough to last. */
+  private static final SelectionRule LARGE_UNIT_RULE = new SelectionRule(3, 0.2);
 
   private final UnitJob job;
   private final GraphBlock block;
   private final VertexProgram program;
   private final VertexState state;
+  private final SelectionRule rule;
 
   /** By vertex: the unpublished change of its contribution. */
   private final short[] contributionChanges;
@@ -61,6 +67,7 @@ final class DenseTask {
     this.block = block;
     this.program = program;
     this.state = state;
+    rule = block.getVertexCount() <= EdgeBuffer.TILE_VERTICES ? SMALL_UNIT_RULE : LARGE_UNIT_RULE;
     previousValues = new double[Math.min(EdgeBuffer.TILE_VERTICES, block.getVertexCount())];
     contributionChanges = Scratch.getShorts(0, block.getVertexCount());
     activities = Scratch.getShorts(1, block.getVertexCount());
@@ -176,7 +183,7 @@ final class DenseTask {
       int vertex = candidates.getVertex(index);
       newActivity += previousCandidates.findIndex(vertex) < 0 ? getActivity(vertex) : 0;
     }
-    return newActivity <= MAX_UNCOVERED_SHARE * otherActivity;
+    return newActivity <= rule.maxUncoveredShare * otherActivity;
   }
 
   private SlowEdges extractEdges(VertexSet candidates, SourceIndex.Rows rows) {
@@ -198,11 +205,7 @@ final class DenseTask {
     // The rounded activities of the slow vertices must not cancel the others.
     otherActivity = Math.max(otherActivity, ShortFloats.MEAN_RELATIVE_ERROR * totalActivity);
     long unitSize = block.getEdgeCount() + (long) SlowSubgraph.VERTEX_SIZE * block.getVertexCount();
-    double minRatio =
-        block.getVertexCount() <= EdgeBuffer.TILE_VERTICES
-            ? MIN_SMALL_UNIT_ACTIVITY_RATIO
-            : MIN_ACTIVITY_RATIO;
-    double threshold = minRatio * otherActivity / unitSize;
+    double threshold = rule.minActivityRatio * otherActivity / unitSize;
     IntArrayList candidates = new IntArrayList();
     int[] offsets = new int[previousValues.length + 1];
     int[] outDegrees = new int[previousValues.length];
