@@ -105,12 +105,12 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
   public KMeansModel createInitialModel() {
     Centroids initial = context.settings.initialCentroids();
     return initial == null
-        ? createSeedingModel(SeedProgress.chooseEventsPerInterval(context))
+        ? createSeedingModel(SeedIntervals.choose(context))
         : createFirstRound(initial);
   }
 
-  Seeding createSeedingModel(int eventsPerInterval) {
-    return seedRounds.createFirstModel(eventsPerInterval);
+  Seeding createSeedingModel(SeedIntervals intervals) {
+    return seedRounds.createFirstModel(intervals);
   }
 
   @Override

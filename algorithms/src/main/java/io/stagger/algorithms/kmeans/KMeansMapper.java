@@ -85,8 +85,10 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
       }
     } else if (model instanceof KMeansModel.Seeding seeding
         && seeding.centroids().getCount() > 0
+        && !seeding.progress().isPilot()
         && context.settings.maxRounds() > 0) {
-      // The round of the first seed is too short: the principal axes would delay the next maps.
+      // The rounds of the first seed and of a pilot are too short: the principal axes would delay
+      // the next maps.
       search.cachePanels();
     }
   }

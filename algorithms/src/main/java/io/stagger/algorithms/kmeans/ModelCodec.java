@@ -135,6 +135,7 @@ final class ModelCodec {
   /** No checkpoint has a model of this kind, so its form is free to change. */
   private static List<ModelPart> listSeedingParts(Seeding model) {
     SeedProgress progress = model.progress();
+    SeedIntervals intervals = progress.intervals();
     List<ModelPart> parts =
         listRanges(
             target -> target.putInt(VERSION).putInt(SEEDING),
@@ -146,7 +147,10 @@ final class ModelCodec {
         .forEach(batch -> parts.addAll(listRanges(_ -> {}, batch.getSeeds(), _ -> {}, null)));
     parts.addAll(
         listRanges(
-            _ -> {}, progress.tail(), target -> target.putInt(progress.eventsPerInterval()), null));
+            _ -> {},
+            progress.tail(),
+            target -> target.putInt(intervals.maxEventCount()).putInt(intervals.pilotEventCount()),
+            null));
     parts.add(progress.decision());
     return parts;
   }
@@ -158,7 +162,8 @@ final class ModelCodec {
           new SeedBatches(new Centroids(reader.getFloats(reader.getInt()), dimensionCount)));
     }
     Centroids tail = new Centroids(reader.getFloats(reader.getInt()), dimensionCount);
-    return new SeedProgress(reader.getInt(), batches, tail, SeedDecision.decode(reader));
+    SeedIntervals intervals = new SeedIntervals(reader.getInt(), reader.getInt());
+    return new SeedProgress(intervals, batches, tail, SeedDecision.decode(reader));
   }
 
   private static List<ModelPart> listRoundParts(Lloyd round, int kind, KMeansSettings settings) {

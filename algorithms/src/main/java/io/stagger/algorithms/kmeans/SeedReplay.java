@@ -34,6 +34,10 @@ final class SeedReplay {
   private final long roundSeed;
   private final double horizon;
   private final double endTime;
+
+  /** Whether the partitions have compared the candidates with as many seeds as the filter has. */
+  private final boolean isFiltered;
+
   private final NavigableMap<Long, Rejection> rejections;
   private final SeedSearch seeds;
   private final List<Long> acceptedRows = new ArrayList<>();
@@ -63,7 +67,10 @@ final class SeedReplay {
     int previousCount = model.centroids().getCount();
     roundSeed = SeedSelector.computeRoundSeed(context, previousCount);
     horizon = SeedSelector.computeHorizon(previousCount, model.getInertia(), context);
-    endTime = progress.computeEndTime(model.getInertia(), horizon);
+    endTime =
+        progress.computeEndTime(
+            model.getInertia(), horizon, context.settings.clusterCount() - previousCount);
+    isFiltered = progress.countBatchSeeds() >= FILTER_SEED_COUNT;
     rejections = new TreeMap<>(progress.decision().rejections());
     int remainingCount =
         context.settings.clusterCount() - previousCount - progress.countBatchSeeds();
@@ -152,7 +159,7 @@ final class SeedReplay {
     while (!unfilteredEvents.isEmpty()
         && (laterEvents.isEmpty()
             || BY_TIME.compare(unfilteredEvents.element(), laterEvents.element()) < 0)) {
-      if (seeds.getSeedCount() < FILTER_SEEDS_PER_SEED * FILTER_SEED_COUNT) {
+      if (isFiltered || seeds.getSeedCount() < FILTER_SEEDS_PER_SEED * FILTER_SEED_COUNT) {
         laterEvents.add(unfilteredEvents.remove());
       } else {
         filterEvents();

@@ -27,10 +27,10 @@ final class SeedRounds {
   }
 
   /** Returns the model of the round that fetches the first seed. */
-  Seeding createFirstModel(int eventsPerInterval) {
+  Seeding createFirstModel(SeedIntervals intervals) {
     return new Seeding(
         new Centroids(new float[0], dimensionCount),
-        SeedProgress.createFirst(eventsPerInterval, dimensionCount)
+        SeedProgress.createFirst(intervals, dimensionCount)
             .withDecision(
                 SeedDecision.createLast(0, List.of(SeedSelector.chooseFirstRow(context)))));
   }
@@ -121,6 +121,6 @@ final class SeedRounds {
     context.seedingSearch.releaseMemory();
     return new Seeding(
         new Centroids(seeds, dimensionCount),
-        SeedProgress.createFirst(previous.eventsPerInterval(), dimensionCount));
+        SeedProgress.createFirst(previous.intervals(), dimensionCount));
   }
 }

@@ -69,7 +69,8 @@ final class SeedSampler {
 
   /** Lists the rows that have an event in the next interval of {@code progress}. */
   private int[] listCandidateRows(SeedProgress progress, double inertia, double horizon) {
-    double endTime = progress.computeEndTime(inertia, horizon);
+    double endTime =
+        progress.computeEndTime(inertia, horizon, context.settings.clusterCount() - seedCount);
     long roundSeed = SeedSelector.computeRoundSeed(context, seedCount);
     IntStream.Builder rows = IntStream.builder();
     for (int row = 0; row < weights.length; row++) {

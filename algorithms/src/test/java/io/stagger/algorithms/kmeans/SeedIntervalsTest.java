@@ -17,13 +17,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SeedIntervalsTest {
   private static final int CLUSTER_COUNT = 900;
   private static final int DIMENSION_COUNT = 12;
+  private static final SeedIntervals UNDIVIDED = new SeedIntervals(Integer.MAX_VALUE, 0);
 
   private int roundCount;
 
   /** Tight clusters need several horizons, and reject most candidates many times. */
   @ParameterizedTest
-  @CsvSource({"1.0,euclidean,70", "1.0,cosine,500", "0.01,euclidean,300", "0.01,cosine,150"})
-  void seedsDoNotDependOnTheIntervals(double spread, String metric, int eventsPerInterval) {
+  @CsvSource({
+    "1.0,euclidean,70,0",
+    "1.0,cosine,500,0",
+    "0.01,euclidean,300,0",
+    "0.01,cosine,150,0",
+    "1.0,euclidean,5000,600",
+    "1.0,cosine,5000,1",
+    "0.01,euclidean,5000,400"
+  })
+  void seedsDoNotDependOnTheIntervals(
+      double spread, String metric, int maxEventCount, int pilotEventCount) {
     Random random = new Random(1);
     float[][] points = new float[6000][DIMENSION_COUNT];
     for (int row = 0; row < points.length; row++) {
@@ -36,10 +46,11 @@ class SeedIntervalsTest {
       }
     }
     KMeansFixture fixture = new KMeansFixture(points);
-    float[] expected = drawSeeds(fixture, CLUSTER_COUNT, metric, Integer.MAX_VALUE);
+    float[] expected = drawSeeds(fixture, CLUSTER_COUNT, metric, UNDIVIDED);
     int undividedRoundCount = roundCount;
 
-    assertThat(drawSeeds(fixture, CLUSTER_COUNT, metric, eventsPerInterval)).isEqualTo(expected);
+    SeedIntervals intervals = new SeedIntervals(maxEventCount, pilotEventCount);
+    assertThat(drawSeeds(fixture, CLUSTER_COUNT, metric, intervals)).isEqualTo(expected);
     assertThat(roundCount).isGreaterThan(undividedRoundCount + 1);
   }
 
@@ -49,19 +60,19 @@ class SeedIntervalsTest {
     KMeansFixture fixture =
         KMeansFixture.generate(PointShape.UNSTRUCTURED, 60_000, DIMENSION_COUNT);
 
-    assertThat(drawSeeds(fixture, 10_000, "euclidean", Integer.MAX_VALUE))
-        .isEqualTo(drawSeeds(fixture, 10_000, "euclidean", 6000));
+    assertThat(drawSeeds(fixture, 10_000, "euclidean", UNDIVIDED))
+        .isEqualTo(drawSeeds(fixture, 10_000, "euclidean", new SeedIntervals(6000, 0)));
   }
 
   /** Each round has new mappers, and a model that has been encoded. */
   private float[] drawSeeds(
-      KMeansFixture fixture, int clusterCount, String metric, int eventsPerInterval) {
+      KMeansFixture fixture, int clusterCount, String metric, SeedIntervals intervals) {
     Map<String, String> values = new HashMap<>(createSeededParameters(clusterCount, 0, 3).values());
     values.put("metric", metric);
     var job =
         (KMeansJob)
             new KMeans().createJob(new JobParameters(values, Map.of()), fixture.getDataset());
-    KMeansModel model = job.createSeedingModel(eventsPerInterval);
+    KMeansModel model = job.createSeedingModel(intervals);
     for (roundCount = 0; model instanceof Seeding; roundCount++) {
       model = job.decodeModel(job.encodeModel(fixture.runRound(job, model, 700)));
     }
