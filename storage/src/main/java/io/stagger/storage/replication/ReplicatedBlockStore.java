@@ -147,6 +147,11 @@ public final class ReplicatedBlockStore implements BlockStore {
   }
 
   @Override
+  public void expediteBackgroundWrites() {
+    background.expediteWrites();
+  }
+
+  @Override
   public Cancellable read(
       BlockRef block,
       List<WorkerInfo> holders,

@@ -145,6 +145,9 @@ final class FakeStorage {
     }
 
     @Override
+    public void expediteBackgroundWrites() {}
+
+    @Override
     public Cancellable mapBlock(
         BlockRef block,
         List<WorkerInfo> holders,
