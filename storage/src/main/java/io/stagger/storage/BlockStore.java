@@ -52,9 +52,6 @@ public interface BlockStore extends BlockClient {
       Consumer<BlockRef> onDurable,
       Consumer<Throwable> onFailure);
 
-  /** Lets the pending background writes run beside tasks. */
-  void expediteBackgroundWrites();
-
   /** Returns whether a background write of {@code id} awaits its remote copy. */
   boolean isWritingInBackground(BlockId id);
 

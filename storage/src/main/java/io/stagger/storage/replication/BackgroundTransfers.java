@@ -113,14 +113,6 @@ final class BackgroundTransfers {
     selectRunningWrites();
   }
 
-  /** Makes the pending writes overdue. */
-  void expediteWrites() {
-    if (!outgoing.isEmpty() || !localWrites.isEmpty()) {
-      deferralNanos = MAX_DEFERRAL_NANOS;
-      selectRunningWrites();
-    }
-  }
-
   boolean isSending(BlockId id) {
     return outgoing.keySet().stream().anyMatch(write -> write.block.getId().equals(id));
   }

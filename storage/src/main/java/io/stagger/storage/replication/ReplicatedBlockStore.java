@@ -147,11 +147,6 @@ public final class ReplicatedBlockStore implements BlockStore {
   }
 
   @Override
-  public void expediteBackgroundWrites() {
-    background.expediteWrites();
-  }
-
-  @Override
   public Cancellable read(
       BlockRef block,
       List<WorkerInfo> holders,

@@ -39,15 +39,6 @@ class BackgroundWriteTest {
   }
 
   @Test
-  void expeditedWritesRunBesideTasks() {
-    List<CompletableFuture<BlockRef>> writes = startPausedWrites(0, 1, 2, 3);
-
-    cluster.getNode(0).store.expediteBackgroundWrites();
-
-    assertDurableWithin(Duration.ofMillis(400), writes);
-  }
-
-  @Test
   void longRoundsForceMostWritesAndTheDeadlineForcesTheRest() {
     IntStream.rangeClosed(0, SPARE).forEach(node -> cluster.getNode(node).isComputing = true);
     List<CompletableFuture<BlockRef>> writes = startScatteredWrites(12);

@@ -210,7 +210,6 @@ public final class WorkerNode {
         }
         case DIRECTORY_DELETION -> directoryDeleter.handleRequest(message.getDirectoryDeletion());
         case STOP_PERMIT -> Optional.ofNullable(onStopPermit).ifPresent(Runnable::run);
-        case EXPEDITE_WRITES -> environment.store().expediteBackgroundWrites();
         case VERIFICATION_REQUEST ->
             surplusCopies.verifyCopy(sender, message.getVerificationRequest());
         case PASSED_VERIFICATION ->

@@ -145,9 +145,6 @@ final class FakeStorage {
     }
 
     @Override
-    public void expediteBackgroundWrites() {}
-
-    @Override
     public Cancellable mapBlock(
         BlockRef block,
         List<WorkerInfo> holders,

@@ -8,15 +8,12 @@ import io.stagger.coordinator.metadata.StageState;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.StartAttempt;
 import io.stagger.storage.BlockClient;
-import io.stagger.transport.Peer;
 import io.stagger.transport.grid.SlotTable;
 import io.stagger.transport.grid.UnitSlots;
 import io.stagger.transport.proto.AttemptReport;
-import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,9 +32,6 @@ final class GridSwitcher {
   /** Workers that join during the copies change the plan only if they add this part of it. */
   private static final double MIN_REPLAN_GROWTH = 0.1;
 
-  /** The request is repeated, because it may be lost or precede a write. */
-  private static final long EXPEDITE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-
   private record Preparation(GridPlan plan, GridCopier copier) {}
 
   /** What the leader knows of the grid of one attempt. */
@@ -47,14 +41,12 @@ final class GridSwitcher {
     private final SwitchBenefit benefit;
     private boolean hasProgress;
     private boolean isRequested;
-    private long nextExpediteNanos;
     private @Nullable Preparation preparation;
 
     Switch(JobStage stage, long nowNanos) {
       attemptId = stage.getAttemptId();
       initialRoundCount = stage.getAssignment().getCheckpoint().getSummary().getRounds();
       benefit = new SwitchBenefit(stage.getAssignment().getMembersCount(), nowNanos);
-      nextExpediteNanos = nowNanos;
     }
   }
 
@@ -119,7 +111,7 @@ final class GridSwitcher {
 
   /** Takes the next step toward a grid on the {@code eligible} workers, if that is worthwhile. */
   void advanceSwitch(JobStage stage, List<WorkerInfo> eligible) {
-    if (stage.getKind() != StageKind.STAGE_KIND_ITERATE) {
+    if (stage.getKind() != StageKind.STAGE_KIND_ITERATE || !stage.hasDurableInput()) {
       return;
     }
     long nowNanos = term.getLoop().nanoTime();
@@ -135,12 +127,7 @@ final class GridSwitcher {
     }
     SlotTable slots = stage.getSlots();
     state.benefit.updateLoss(computeLostFraction(stage, slots, eligible), slots::isLive, nowNanos);
-    if (!stage.hasDurableInput()) {
-      // Only durable blocks can be copied, and only then can a handover commit.
-      if (state.benefit.isWorthwhile()) {
-        expediteImport(state, stage, nowNanos);
-      }
-    } else if (hasUnitWithoutStayingSlot(stage, slots)) {
+    if (hasUnitWithoutStayingSlot(stage, slots)) {
       // The notice may end at any time, and the new grid can fetch its blocks by itself.
       requestHandover(state, stage);
     } else if (!state.benefit.isWorthwhile()) {
@@ -154,15 +141,6 @@ final class GridSwitcher {
       if (state.preparation.copier().advanceCopies()
           && (state.hasProgress || stage.getAttempt().getNextSequence() > 0)) {
         requestHandover(state, stage);
-      }
-    }
-  }
-
-  private void expediteImport(Switch state, JobStage stage, long nowNanos) {
-    if (nowNanos - state.nextExpediteNanos >= 0) {
-      state.nextExpediteNanos = nowNanos + EXPEDITE_INTERVAL_NANOS;
-      for (WorkerInfo worker : new JobStage(stage.job(), 0).listLiveWorkers()) {
-        term.sendMessage(Peer.of(worker), LeaderMessage.newBuilder().setExpediteWrites(true));
       }
     }
   }

@@ -82,9 +82,7 @@ final class LateWorkerPolicy {
     if (WorkerTable.countFailureDomains(late) > getToleratedDomainCount(stage.job().getSpec())) {
       return "a member is silent";
     }
-    // Once a layout is committed, the iteration has begun, and its next grid takes added workers.
     return stage.getKind() == StageKind.STAGE_KIND_IMPORT
-            && !stage.getAttempt().hasLayout()
             && estimateDelay(stage, members, removeLate(responsive, MIN_SILENCE))
                     .compareTo(attemptAge.plus(MIN_SILENCE))
                 > 0
