@@ -98,3 +98,8 @@ It runs beside the tasks once rounds are long, and after 14 s at the latest. A h
 
 A slow reader hands its unread input to neighbors that see the same files. That needs reassignment, large files that are neither compressed nor
 Parquet, spare memory, and a job that stores no named dataset.
+
+## Slow readers with several threads
+
+Only one-thread workers paused background writes. On 250 machines of four cores, a worker at a third of the speed read for 4.4 s against 1.0 s, and meanwhile received the others' replicas.
+Now any task pauses them until a worker's iteration starts. That should save up to the 1.4 s beyond three times the usual read, but **it is not measured**.

@@ -63,7 +63,16 @@ final class AttemptTable {
     computeThreads =
         new ComputeThreads(environment.loop(), environment.computePool().getThreadCount());
     finishedModel = new FinishedModelCache(environment.loop());
-    environment.store().setComputeProbe(computeThreads::isOnlyThreadBusy);
+    environment.store().setComputeProbe(this::defersBackgroundWrites);
+  }
+
+  /** Before the iteration starts, all workers wait for the tasks of the slowest reader. */
+  private boolean defersBackgroundWrites() {
+    return computeThreads.isOnlyThreadBusy()
+        || (computeThreads.isAnyThreadBusy()
+            && attempts.values().stream()
+                .noneMatch(
+                    attempt -> attempt.getAssignment().getKind() == StageKind.STAGE_KIND_ITERATE));
   }
 
   /** Applies the newest directive, and returns whether it ended an attempt. */

@@ -42,6 +42,10 @@ final class ComputeThreads {
     return threadCount == 1 && busyThreads.get(0);
   }
 
+  boolean isAnyThreadBusy() {
+    return !busyThreads.isEmpty();
+  }
+
   Task addTask(String name) {
     Task task = new Task(name);
     queuedTasks.add(task);

@@ -84,6 +84,20 @@ class PointImportStageTest {
   }
 
   @Test
+  void aSlowReaderWithSeveralThreadsReceivesNoReplica() throws IOException {
+    harness = new StageHarness(1, 2, 2, 1);
+    writeNpy("points.npy", 0, ROW_COUNT);
+    harness.setTaskDuration(name -> Duration.ofMillis(name.equals("read points") ? 100 : 0));
+    harness.getProcess(1).setSlowdown(3);
+    startImportOfJob();
+
+    harness.getSimulator().runFor(Duration.ofSeconds(3));
+    assertThat(harness.getStatistics(0).getBlockBytes()).isZero();
+
+    assertBalancedAndComplete(harness.awaitFinalCommit(), 2, 0.02);
+  }
+
+  @Test
   void replicatesOnlyBetweenWorkersThatHaveReadTheirInput() throws IOException {
     harness = new StageHarness(1, 6, 1, 1);
     writeNpy("points.npy", 0, ROW_COUNT);
