@@ -23,6 +23,11 @@ final class SwitchBenefit {
   /** Added workers do not wait if they would save this many times the cost. */
   private static final int IMMEDIATE_GAIN_RATIO = 4;
 
+  /**
+   * A cluster cannot grow by this fraction of its size often, so such growth needs half of that.
+   */
+  private static final double MIN_LARGE_FRACTION = 0.25;
+
   /** Less progress than this predicts no remaining time. */
   private static final double MIN_MEASURED_FRACTION = 0.05;
 
@@ -76,8 +81,9 @@ final class SwitchBenefit {
     double remainingNanos =
         (double) (updateNanos - firstFractionNanos) * (1 - fraction) / (fraction - firstFraction);
     double gainNanos = lostFraction * remainingNanos;
+    int immediateRatio = IMMEDIATE_GAIN_RATIO / (lostFraction >= MIN_LARGE_FRACTION ? 2 : 1);
     return lostNanos >= costNanos
         ? gainNanos >= costNanos
-        : vacantNanos == 0 && gainNanos >= IMMEDIATE_GAIN_RATIO * costNanos;
+        : vacantNanos == 0 && gainNanos >= immediateRatio * costNanos;
   }
 }

@@ -16,10 +16,13 @@ class SwitchBenefitTest {
 
   @ParameterizedTest
   @CsvSource({
-    // The workers double: at once, after the loss equals the cost, or not near the end.
+    // The workers double: at once, unless that is near the end.
     "0.5, 600, 0",
-    "0.5, 200, 40",
+    "0.5, 200, 0",
     "0.5, 120, -1",
+    // They grow by a quarter: at once, or after the loss equals the cost.
+    "0.2, 600, 0",
+    "0.2, 400, 102",
     // One worker joins 250.
     "0.004, 600, -1"
   })
