@@ -114,3 +114,12 @@ real processes; in the simulator, the first alone takes the read from 2.0 s to u
 | Second, 6 s after the first ended | 2.7, 3.4, 5.5 | 2.6, 1.1, 1.1 |
 
 The remaining runs of 2.6 s were not explained. The logs of the first 5 s export were not found, so this is a reproduction and not a proof of its cause.
+
+## Centroids from each worker's own model
+
+On 250 machines, the export of k-means took 7 s at 2% computing. Every machine downloaded the 154 MB of `centroids.npy` and relayed about as much, which takes a slowed worker 4 to 5 s by arithmetic.
+Each of them had assembled that model a few seconds earlier.
+
+A worker now keeps the finished model for 30 s, or until the next iteration, behind a soft reference. The key is the attempt, which is also the scope of the result's blocks.
+Only a worker without it, as after a restart or in a later export, uses the relays. A job's jar closes with its attempt, so its model is not kept.
+Omitting the file on most machines would have been cheaper still, but changes what users find there. **The gain is not timed on separate machines.**

@@ -87,3 +87,21 @@ Intervals remain for candidates beyond the memory estimate or 256 MiB. The seeds
 
 On 32 machines, this first took 13.4 s. The root's host withheld 40% of its CPU, so the replay took 7.6 s. Another 4 s were a mistake: idle threads sought the principal axes
 in the first round, and held their slices into the second. That is fixed in 90e92c7a, and the root now decodes on all threads. Neither is measured on separate machines here.
+
+## A pilot interval
+
+On 250 machines, seeding took 9 s. By arithmetic, 2.4 s of that are the root's 260 MB of candidates, at 9 ms a megabyte. It rejects half of them with its first seeds, and never reaches a quarter.
+So a short first interval now gives the partitions some seeds to filter with. Its acceptance rate, with a margin of 1.5, ends the second interval.
+
+One process with four threads, 1.5 million embeddings, k = 50,000, on a busy machine. Each cell has seed 1 in a new JVM, and then seed 2. The seeds were identical in all rows.
+
+| First interval | Candidates, MB | Replay, s |
+|---|---|---|
+| All events | 258, 259 | 4.6, 3.0 |
+| 2,000 events, and then the rest | 123, 139 | 3.7, 2.6 |
+| 8,000 | 119, 133 | 3.4, 2.1 |
+| 30,000 | 136, 147 | 2.9, 1.9 |
+| **10,000, and a predicted end** | 115, 114 | 3.2, 2.1 |
+
+The price is two short rounds, so jobs below 128 MiB of candidates have no pilot. I expect a net gain of 1 to 2 s at full size, **which no run on separate machines has confirmed**.
+Two thirds of the remaining replay are the int8 kernel on the root's four cores. Spreading those products needs either more intervals or an all-pairs exchange of the candidates, and neither was built.

@@ -74,3 +74,24 @@ If a blocked job's workers have no surplus copy, the leader first copies their b
 A mapped file keeps its space after its deletion. So a job that maps one, and is still blocked after 35 s, is suspended, and resumes from its checkpoint.
 
 A job holds an uploaded file until the last stage that reads it has finished, and its attachments until it fails or its result is exported.
+
+## Long k-means rounds
+
+`ChurnSimulationTest.kMeansWithLongRoundsCompletes` loses one of about twelve workers every 4.5 s, and a round takes 5 s. It committed no round for minutes.
+
+**Wrong guess: that a loss discards the survivors' maps.** They already sent their encoded sums again. Traces of the simulation showed two other causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Each backup took one task for each shard, again after every loss. Those tasks overflow to the I/O threads, which also decode assignments. A late worker was suspected, which caused more backups. | 16,504 such tasks, which took 7.8 s on average and up to 89 s | Small additions share a task: 2,408 tasks of 0.3 s. |
+| A hint named the slot of a joiner that has a model. A later joiner got that hint with its snapshot, but had not seen the slot's loss, so it chose other reducers. Only the late timeout then forwards a sum. That was a quarter of the round's age, and every loss restarted it. | Rounds of 72 to 125 s in which nobody had work | The hint names the binding. The timeout follows the longest period without a loss. |
+
+Simulated seconds of the job:
+
+| Seed | 8 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|
+| Before | Over 480 | Not run | Not run | Not run | Not run |
+| Shared tasks | 206 | 296 | 151 | 409 | 368 |
+| And both changes of the routes | 214 | 176 | 158 | 322 | 186 |
+
+**Open.** A third holder that has stolen from a lost home maps all of its slices again, since the stolen ones return to the standby and are inseparable from its sums.
