@@ -172,9 +172,14 @@ public final class GraphBlockWriter {
     return block;
   }
 
+  /** Has one branch, so that a unit's first far edge of either kind deoptimizes no caller. */
   private static boolean isNear(int source, long row, int vertexCount) {
-    return Long.compareUnsigned(row, vertexCount) < 0
-        && source - (int) row == (short) (source - (int) row);
+    long difference = source - row;
+    return (row
+            | (vertexCount - 1 - row)
+            | (difference - Short.MIN_VALUE)
+            | (Short.MAX_VALUE - difference))
+        >= 0;
   }
 
   /** Large arrays get their final size at once, because a copy would need both in the heap. */

@@ -172,26 +172,56 @@ final class ResolvePhase implements Phase {
       if (request == null) {
         reader.readLongs(firstColumn, 0, count);
         reader.readLongs(secondColumn, 0, count);
-        for (int index = 0; index < count; index++) {
-          vertices[numbers[firstRank + index]] =
-              firstVertices[(int) firstColumn[index] ^ idRange] + secondColumn[index];
-        }
+        storeAddresses(firstColumn, secondColumn, idRange, numbers, firstRank, count, vertices);
       } else {
         request.readDeltas(firstColumn, 0, count);
         reader.readDeltas(secondColumn, 0, count);
-        for (int index = 0; index < count; index++) {
-          vertices[numbers[firstRank + index]] =
-              firstVertices[idRange] + firstColumn[index] - secondColumn[index];
-        }
+        storeDenseAddresses(
+            firstColumn, secondColumn, idRange, numbers, firstRank, count, vertices);
       }
       firstRank += count;
     }
-    for (int rank = 1; numbers.length < numberCount && rank < numbers.length; rank++) {
+    if (numbers.length < numberCount) {
+      fillGaps(numbers, vertices);
+    }
+    return vertices;
+  }
+
+  // Each loop has its own method, which a branch that is new to its caller does not deoptimize.
+  private void storeAddresses(
+      long[] ranges,
+      long[] indexes,
+      int idRange,
+      int[] numbers,
+      int from,
+      int count,
+      long[] vertices) {
+    for (int index = 0; index < count; index++) {
+      vertices[numbers[from + index]] =
+          firstVertices[(int) ranges[index] ^ idRange] + indexes[index];
+    }
+  }
+
+  private void storeDenseAddresses(
+      long[] ids,
+      long[] offsets,
+      int idRange,
+      int[] numbers,
+      int from,
+      int count,
+      long[] vertices) {
+    long firstVertex = firstVertices[idRange];
+    for (int index = 0; index < count; index++) {
+      vertices[numbers[from + index]] = firstVertex + ids[index] - offsets[index];
+    }
+  }
+
+  private static void fillGaps(int[] numbers, long[] vertices) {
+    for (int rank = 1; rank < numbers.length; rank++) {
       for (int number = numbers[rank - 1] + 1; number != numbers[rank]; number++) {
         vertices[number] = vertices[number - 1];
       }
     }
-    return vertices;
   }
 
   private long[] computeVertexWork(IdPool pool, long[] ids, int[] receivedCounts) {

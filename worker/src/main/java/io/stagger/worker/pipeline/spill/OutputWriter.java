@@ -1,7 +1,8 @@
 package io.stagger.worker.pipeline.spill;
 
 import io.stagger.worker.pipeline.proto.OutputSize;
-import it.unimi.dsi.fastutil.ints.Int2LongRBTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -137,28 +138,35 @@ public final class OutputWriter implements AutoCloseable {
     }
 
     OutputSize measureSize() {
-      Int2LongRBTreeMap bytesByPartition = new Int2LongRBTreeMap();
+      int firstPartition = Integer.MAX_VALUE;
+      int lastPartition = 0;
+      long totalBytes = 0;
+      Int2LongOpenHashMap bytesByPartition =
+          new Int2LongOpenHashMap(segments.getFirst().partitions().length);
       for (Segment segment : segments) {
-        for (int piece = 0; piece < segment.partitions().length; piece++) {
+        int[] piecePartitions = segment.partitions();
+        firstPartition = Math.min(firstPartition, piecePartitions[0]);
+        lastPartition = Math.max(lastPartition, piecePartitions[piecePartitions.length - 1]);
+        totalBytes += segment.offsets()[piecePartitions.length];
+        for (int piece = 0; piece < piecePartitions.length; piece++) {
           bytesByPartition.addTo(
-              segment.partitions()[piece], segment.offsets()[piece + 1] - segment.offsets()[piece]);
+              piecePartitions[piece], segment.offsets()[piece + 1] - segment.offsets()[piece]);
         }
       }
-      long totalBytes = bytesByPartition.values().longStream().sum();
       OutputSize.Builder size =
           OutputSize.newBuilder()
               .setOutput(index)
-              .setFirstPartition(bytesByPartition.firstIntKey())
-              .setLastPartition(bytesByPartition.lastIntKey());
-      for (var partition : bytesByPartition.int2LongEntrySet()) {
+              .setFirstPartition(firstPartition)
+              .setLastPartition(lastPartition);
+      long otherBytes = totalBytes;
+      for (var partition : Int2LongMaps.fastIterable(bytesByPartition)) {
         if (partition.getLongValue() > totalBytes / LARGE_PARTITION_DIVISOR) {
           size.addLargePartitions(partition.getIntKey())
               .addLargePartitionBytes(partition.getLongValue());
-        } else {
-          size.setOtherBytes(size.getOtherBytes() + partition.getLongValue());
+          otherBytes -= partition.getLongValue();
         }
       }
-      return size.build();
+      return size.setOtherBytes(otherBytes).build();
     }
   }
 }
