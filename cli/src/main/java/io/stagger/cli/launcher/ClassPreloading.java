@@ -18,7 +18,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /**
  * Initializes, on spare cores, the libraries that a starting process would otherwise initialize one
@@ -42,10 +41,14 @@ public final class ClassPreloading {
     startTask(() -> MethodHandles.lookup().ensureInitialized(SystemCalls.class));
   }
 
-  /** Prepares the credentials and the nodes of a cluster in this process. */
+  /** Prepares the nodes of a cluster in this process. */
   public static void preloadCluster() {
-    startTask(() -> new JcaContentSignerBuilder("SHA256withECDSA"));
-    preloadNode();
+    startTask(OpenSsl::isAvailable);
+    startTask(Epoll::isAvailable);
+    startTask(() -> SSLContext.getInstance("TLSv1.3"));
+    startTask(() -> ByteBufAllocator.DEFAULT.directBuffer().release());
+    startTask(
+        () -> JobSpec.parseFrom(JobSpec.newBuilder().putTuning("", "").build().toByteArray()));
   }
 
   /** Prepares a client's first TLS handshake. */
@@ -64,13 +67,8 @@ public final class ClassPreloading {
   }
 
   static void preloadNode() {
-    startTask(OpenSsl::isAvailable);
-    startTask(Epoll::isAvailable);
-    startTask(() -> SSLContext.getInstance("TLSv1.3"));
+    preloadCluster();
     startTask(ClassPreloading::verifySignature);
-    startTask(() -> ByteBufAllocator.DEFAULT.directBuffer().release());
-    startTask(
-        () -> JobSpec.parseFrom(JobSpec.newBuilder().putTuning("", "").build().toByteArray()));
   }
 
   private static boolean verifySignature() throws GeneralSecurityException {

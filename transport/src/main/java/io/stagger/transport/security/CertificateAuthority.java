@@ -4,17 +4,15 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
-import java.security.GeneralSecurityException;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import org.bouncycastle.asn1.nist.NISTObjectIdentifiers;
+import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -22,15 +20,27 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
+import org.bouncycastle.cert.bc.BcX509v3CertificateBuilder;
+import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
+import org.bouncycastle.crypto.ec.CustomNamedCurves;
+import org.bouncycastle.crypto.generators.ECKeyPairGenerator;
+import org.bouncycastle.crypto.params.AsymmetricKeyParameter;
+import org.bouncycastle.crypto.params.ECKeyGenerationParameters;
+import org.bouncycastle.crypto.params.ECNamedDomainParameters;
+import org.bouncycastle.crypto.util.PrivateKeyInfoFactory;
 import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.bc.BcECContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
-/** A single-use authority: it signs one node certificate, and its private key is never stored. */
+/**
+ * A single-use authority: it signs one node certificate, and its private key is never stored. It
+ * uses Bouncy Castle's P-256, because the JDK's first builds a table, which delays each {@code
+ * --local} command; see journal/local-cluster.md.
+ */
 final class CertificateAuthority {
   private static final X500Name AUTHORITY_NAME = new X500Name("CN=Stagger cluster CA");
   private static final Duration VALIDITY = Duration.ofDays(20 * 365);
@@ -43,10 +53,14 @@ final class CertificateAuthority {
 
   static PemFiles issueCertificates(Collection<String> hosts) throws IOException {
     try {
-      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-      generator.initialize(new ECGenParameterSpec("secp256r1"));
-      KeyPair authorityKeys = generator.generateKeyPair();
-      KeyPair nodeKeys = generator.generateKeyPair();
+      var curve =
+          new ECNamedDomainParameters(
+              SECObjectIdentifiers.secp256r1,
+              CustomNamedCurves.getByOID(SECObjectIdentifiers.secp256r1));
+      var generator = new ECKeyPairGenerator();
+      generator.init(new ECKeyGenerationParameters(curve, new SecureRandom()));
+      AsymmetricCipherKeyPair authorityKeys = generator.generateKeyPair();
+      AsymmetricCipherKeyPair nodeKeys = generator.generateKeyPair();
       var authority =
           createBuilder(AUTHORITY_NAME, authorityKeys.getPublic(), authorityKeys.getPublic())
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -61,22 +75,28 @@ final class CertificateAuthority {
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
               .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-      var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
+      var signer =
+          new BcECContentSignerBuilder(
+                  new AlgorithmIdentifier(X9ObjectIdentifiers.ecdsa_with_SHA256),
+                  new AlgorithmIdentifier(NISTObjectIdentifiers.id_sha256))
+              .build(authorityKeys.getPrivate());
       return new PemFiles(
           encodePem("CERTIFICATE", authority.build(signer).getEncoded()),
           encodePem("CERTIFICATE", node.build(signer).getEncoded()),
-          encodePem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
-    } catch (GeneralSecurityException | OperatorCreationException e) {
+          encodePem(
+              "PRIVATE KEY",
+              PrivateKeyInfoFactory.createPrivateKeyInfo(nodeKeys.getPrivate()).getEncoded()));
+    } catch (OperatorCreationException e) {
       throw new IllegalStateException("Cannot generate ECDSA P-256 certificates", e);
     }
   }
 
   private static X509v3CertificateBuilder createBuilder(
-      X500Name subject, PublicKey subjectKey, PublicKey authorityKey)
-      throws IOException, GeneralSecurityException {
+      X500Name subject, AsymmetricKeyParameter subjectKey, AsymmetricKeyParameter authorityKey)
+      throws IOException {
     Instant now = Instant.now();
-    var extensions = new JcaX509ExtensionUtils();
-    return new JcaX509v3CertificateBuilder(
+    var extensions = new BcX509ExtensionUtils();
+    return new BcX509v3CertificateBuilder(
             AUTHORITY_NAME,
             new BigInteger(127, new SecureRandom()),
             Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
