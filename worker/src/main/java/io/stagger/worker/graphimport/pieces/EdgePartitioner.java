@@ -30,7 +30,7 @@ public final class EdgePartitioner {
   private final List<SortedPage> pages = new ArrayList<>();
   private final EdgeRuns piece;
   private final PageCodec codec = new PageCodec(INTEGERS);
-  private final PieceWriter writer = new PieceWriter();
+  private PieceWriter writer = new PieceWriter();
   private int pageCount;
   private int edgeCount;
 
@@ -45,7 +45,9 @@ public final class EdgePartitioner {
     return edgeCount;
   }
 
+  /** Also discards the page of a task that was cancelled while it wrote. */
   public void clearEdges() {
+    writer = new PieceWriter();
     pageCount = 0;
     edgeCount = 0;
     piece.runCount = 0;
