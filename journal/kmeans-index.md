@@ -1,0 +1,51 @@
+# The index on a round's critical path
+
+**Problem.** `page-32` at 34266fcb took 108 s for k-means, and waited for 29% of it. In the trace, each late round ended with a slow worker's *first* two maps, about 0.7 s after all others.
+Those maps built the index of the model: 0.48 core-seconds on a fast core, 1.4 s of wall time on that worker. Thieves had taken all its other slices, but a running map cannot move.
+The two long samples also inflated every worker's map time for the first half of a round, and a slow worker's for all of it.
+
+## Method
+
+The models of a job on 2.5 million generated embeddings (seed 5, k = 50,000) were replayed on 2 to 24 slices of 4,096 rows, on a loaded Emerald Rapids host with VNNI.
+Variants took turns in one JVM, in thread CPU time, and their labels were compared. Each figure is one run unless it has a range.
+
+| Part of an index | Milliseconds, of 480 |
+|---|--:|
+| Projecting centroids, at 43 GFMA/s of 96 | 225 |
+| Drifts, mostly reading two models from memory | 85 |
+| Rotations | 50 |
+| Transposing, quantizing, storing and allocating | 120 |
+
+## Each change
+
+| Change | Gain by itself |
+|---|---|
+| The projection runs in oneDNN's float32 kernel, and a rotation does three stages in a pass | 465 to 277 ms in round 2, in which nearly all centroids move |
+| Unchanged centroids are copied from the previous index | 277 to 163 ms by round 19. With 2,000 points a centroid, few are unchanged. |
+| The index is a task that holds no slice (`prepareModel`) | A round ends without a slow worker whose slices have all moved. That worker still builds the index, since returning bounds need its drifts. |
+| A map time is the mean of 4 samples instead of 16, if whole caches move | Simulated, under `rotating`: 1.6% of a late round of `page-32`, and 3.5% of an early one |
+| Without bounds, survivors of prefixes wait for the final thresholds | Round 0: 99 to 84 core-µs a point. A first version tested and stored all rows in one loop, and took 91. |
+| Bounds may borrow a sixteenth of the model's memory estimate | A worker of 3 GiB had no budget for them, so every round was unpruned, with half of its heap empty |
+
+## Wrong guesses
+
+- That survivors dominate the maps. They are 15% of the pairs of a panel and a centroid in round 0, but 1.5% in round 1 and under 1% later. So products for single pairs were not built.
+- That means would then allow shorter prefixes. Their bounds are weaker, and fail sooner:
+
+| Prefix | 128 | 160 | 192 | 256 |
+|---|--:|--:|--:|--:|
+| Passes over prefixes; over whole vectors | 7.43; 1.62 | 6.60; 0.95 | 5.99; 0.57 | 5.28; 0.25 |
+| Core-µs a point, 21 maps | 730 | 604 | 514 | 454 |
+
+## What remains
+
+The product is 56% of the maps and runs at about 350 GMAC/s of 384, so only fewer products help much. Two inexact variants bound what better tests could save.
+
+| Trial | Outcome | Why not |
+|---|---|---|
+| The mean norm of a group instead of its largest | 5.04 passes against 5.28 | An exact form would scale the gain and the growth too, and lose part of that |
+| No growth of thresholds | 4.51 passes | It needs a forecast of each point's threshold, or a pass for each outlier, which costs about what it saves |
+| Scaling the pending maps by an overdue one | Simulated: 0 to 3% of a round | A pause of the collector would move slices |
+| A minimum gain of 3% | Simulated: 0 to 3% | Slices oscillate at 4%; see [exact-round-sharding](exact-round-sharding.md) |
+
+The renewal of bounds is unchanged. It runs on threads that would wait, so its wasted third costs CPU time but no wall time.
