@@ -51,7 +51,7 @@ final class JobRunner<M> implements FailureDetector.Listener {
         new ModelSequence<>(
             services.executor(),
             new ThreadedLoop(services.executor().getThreadCount()),
-            ReduceRouter.countShards(topology, job.estimateSumBytes()),
+            ReduceRouter.countShards(topology, context.getAssignment(), job.estimateSumBytes()),
             this::onState);
     catchUp =
         new CatchUp<>(

@@ -150,7 +150,7 @@ final class RoundDriver<M>
             topology,
             detector,
             channel,
-            ReduceRouter.countShards(topology, job.estimateSumBytes()));
+            ReduceRouter.countShards(topology, context.getAssignment(), job.estimateSumBytes()));
     allReduce = new AllReduce<>(router, executor, layout.getSliceCount(), firstState, this);
     publisher =
         new BatchPublisher(

@@ -54,6 +54,22 @@ class ShardedReduceTest {
   }
 
   @Test
+  void threadsShareSmallSumsAlsoAfterAWorkerWithOneThreadJoins() {
+    ExactScenario scenario = createScenario(new StageHarness(7, 3, 4, 1), 3, 32);
+    ShardedHashChainJob job = scenario.useShardedJob(4 << 20, 1);
+    scenario.startAttempt();
+    scenario.runUntilRound(3);
+    scenario.harness.killWorker(1);
+    scenario.runUntilRound(5);
+    scenario.harness.bindWorker(1, 1);
+    scenario.finishAndVerify();
+
+    assertThat(job.maxShardRowCount).isBetween(1, 9);
+    assertThat(scenario.deliveries)
+        .anyMatch(delivery -> delivery.sender() == 1 && delivery.message().getSenderRound() > 6);
+  }
+
+  @Test
   void preparedMapsSurviveTheLossOfAWorker() {
     ExactScenario scenario = createScenario(new StageHarness(6, 8, 4, 1), 8, 32);
     ShardedHashChainJob job = scenario.useShardedJob(LARGE_SUM_BYTES, 1);

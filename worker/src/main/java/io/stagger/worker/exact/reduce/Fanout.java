@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 public record Fanout(int firstRole, int shardCount, int keyDivisor, IntList candidates) {
   /** A smaller table is encoded sooner than another thread starts. */
-  private static final int MIN_VALUES_PER_TASK = 1 << 19;
+  private static final int MIN_VALUES_PER_TASK = 1 << 17;
 
   /** Each task allocates a buffer for its largest shard. */
   private static final int MAX_TASK_COUNT = 16;

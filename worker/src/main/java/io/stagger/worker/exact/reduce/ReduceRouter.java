@@ -1,5 +1,7 @@
 package io.stagger.worker.exact.reduce;
 
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.exact.proto.ExactMessage;
@@ -35,6 +37,9 @@ public final class ReduceRouter {
    */
   public static final long TARGET_SHARD_BYTES = 8 << 20;
 
+  /** A smaller shard is reduced sooner than its messages are handled. */
+  private static final long MIN_THREAD_SHARD_BYTES = 512 << 10;
+
   private static final int CANDIDATES_PER_SPARE = 8;
   private static final long MIN_LATE_TIMEOUT_NANOS = Duration.ofMillis(25).toNanos();
 
@@ -69,10 +74,20 @@ public final class ReduceRouter {
     rootsPerShard = Math.min(MAX_ROOTS_PER_SHARD, countRoles(topology.getGroupCount()));
   }
 
-  /** Returns the shard count of the group level, for a full table of {@code sumBytes}. */
-  public static int countShards(Topology topology, long sumBytes) {
+  /**
+   * Returns the shard count of the group level, for a full table of {@code sumBytes}. It uses the
+   * first workers of the slots, which a worker that joins knows too.
+   */
+  public static int countShards(Topology topology, StageAssignment assignment, long sumBytes) {
     int groupSize = topology.getWorkerCount() / topology.getGroupCount();
     long minCount = Math.ceilDiv(sumBytes, TARGET_SHARD_BYTES);
+    long threadCount =
+        assignment.getMembersList().stream().mapToInt(WorkerInfo::getThreadCount).min().orElse(1);
+    if (threadCount > 1) {
+      // One thread reduces a shard, while all others wait.
+      minCount =
+          Math.max(minCount, Math.min(sumBytes / MIN_THREAD_SHARD_BYTES, groupSize * threadCount));
+    }
     // With several shards each, workers need no spares: a substitute takes only one more.
     return minCount <= countRoles(groupSize)
         ? countRoles(groupSize)
