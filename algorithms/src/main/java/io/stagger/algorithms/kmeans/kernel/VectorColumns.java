@@ -32,7 +32,7 @@ final class VectorColumns {
         centered.intoArray(coordinates, index);
         squares = centered.mul(centered).add(squares);
       }
-      squares.intoArray(squaredNorms, column);
+      FloatVector.zero(FLOATS).add(squares).intoArray(squaredNorms, column);
     }
   }
 
@@ -132,7 +132,7 @@ final class VectorColumns {
       }
       IntVector.zero(INTS).or(words).intoArray(target.words, word * WIDTH + column);
     }
-    squares.intoArray(target.residuals, column);
+    FloatVector.zero(FLOATS).add(squares).intoArray(target.residuals, column);
     scales.mul((float) -rowOffset).mul(sums).intoArray(target.offsets, column);
   }
 }

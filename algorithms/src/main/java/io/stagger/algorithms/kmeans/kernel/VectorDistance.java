@@ -30,7 +30,7 @@ public final class VectorDistance {
       float difference = left[leftOffset + index] * scale - right[rightOffset + index] * scale;
       sum += difference * difference;
     }
-    return sum + squares.reduceLanes(VectorOperators.ADD);
+    return sum + FloatVector.zero(FLOATS).add(squares).reduceLanes(VectorOperators.ADD);
   }
 
   /**

@@ -71,7 +71,7 @@ final class VectorInt8Multiplier implements Multiplier {
           FloatVector.fromArray(FLOATS, coordinates, index).abs().reinterpretAsInts().max(maxBits);
     }
     FloatVector.broadcast(FLOATS, 1f / maxDigit)
-        .mul(maxBits.reinterpretAsFloats())
+        .mul(IntVector.zero(INTS).or(maxBits).reinterpretAsFloats())
         .intoArray(target.scales, column);
   }
 

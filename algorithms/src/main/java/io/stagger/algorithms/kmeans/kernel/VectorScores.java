@@ -139,7 +139,7 @@ final class VectorScores {
         thresholds = upper.blend(thresholds, upper.compare(VectorOperators.GT, thresholds));
         scores.sub(errors).intoArray(lowerBounds, (batch.candidateCount + row) * WIDTH + column);
       }
-      thresholds.intoArray(batch.thresholds, column);
+      FloatVector.zero(FLOATS).add(thresholds).intoArray(batch.thresholds, column);
     }
   }
 
