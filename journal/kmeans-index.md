@@ -49,3 +49,34 @@ The product is 56% of the maps and runs at about 350 GMAC/s of 384, so only fewe
 | A minimum gain of 3% | Simulated: 0 to 3% | Slices oscillate at 4%; see [exact-round-sharding](exact-round-sharding.md) |
 
 The renewal of bounds is unchanged. It runs on threads that would wait, so its wasted third costs CPU time but no wall time.
+
+## On separate machines
+
+One run of 8a872052 on 32 machines (EPYC family 25, seeding included) took 129 s, against 135 s for c7c2d788 on the same family. It also has changes to seeding, so the gain is not that of this entry alone.
+`waitFraction` fell from 0.23 to 0.18, and W5's 10% is still missed. A late round's last map now ends about 0.3 s after the median worker's, and the exchange takes about 0.7 s more.
+The first two rounds each end 3 to 4 s after the median: a slow worker starts its last maps of 1.6 s just before its peers are idle, and then sends dense sums.
+
+## Small models on new JVMs
+
+`peer` was 1.11 times as slow as 9d369297. Its warm maps were not: the difference was in the compilers (10.9 against 8.5 CPU seconds for a million points) and the collector (3.5 against 1.9).
+The host was too loaded to time whole commands, which varied from 10.5 to 16.4 s for one build. So these gains are counts and CPU times.
+
+| Change | Gain by itself |
+|---|---|
+| Sorting the rows clears their bounds instead of allocating new ones | 165 MB less garbage in the old generation for a million points |
+| No vector accumulator is the receiver of a call after its loop | In some JVMs, `refineScores` and `centerColumns` had boxed 1.4 GB, which doubled the collections |
+| Sums are split into a shard for each thread, down to 512 KiB | `waitFraction` 0.09 to 0.11, against 0.15 to 0.18, in three runs each on 16 cores |
+| Small models record no renewed centroids | 0.5 to 2.7% of the maps, in three runs |
+
+| Not adopted | Outcome |
+|---|---|
+| Groups of 64; 128 rows at k = 2,000 | Maps +2 to +6%; +14% |
+| No second digit; no prefetch of the bounds | Maps +1%; +1 to +2% |
+| Calling oneDNN's kernel without its wrapper | Maps -0.4 to -4%, for a dependency on the layout of a private structure |
+| No replay of the recorded profiles | More compiler time: 15.0 against 12.9 s |
+| Three threads for the kernels' warm-up; larger promotion buffers; no survivor spaces | Within the noise |
+
+## K1
+
+k = 262,144 x 768 on two workers of 16 GiB and two threads, with 520,000 points, seeding and 6 rounds, took 253 s at 4d80fb93. The larger worker peaked at 14,330 MiB resident.
+The cluster sizes, the inertia and 1,000 sampled labels were verified, and no means. It ran once.
