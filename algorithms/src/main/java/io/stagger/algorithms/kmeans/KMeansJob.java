@@ -85,10 +85,9 @@ final class KMeansJob implements ShardedRoundJob<KMeansModel> {
     }
   }
 
-  /** With a small model, a renewal would mostly load panels and test bounds a second time. */
   @Override
   public boolean preparesNextMap() {
-    return context.settings.pruning() && context.shape.transfersBounds();
+    return context.settings.pruning() && context.shape.renewsBounds();
   }
 
   @Override

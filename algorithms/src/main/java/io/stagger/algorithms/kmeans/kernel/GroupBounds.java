@@ -38,11 +38,15 @@ public final class GroupBounds {
   private static final int LEVEL_SAMPLE_SIZE = 31;
 
   private static final int CACHE_LINE_BYTES = 64;
+  private static final short[] NO_MASKS = {};
 
   /** The level, then the slot. Padded to whole vectors of any CPU. */
   final short[] entries;
 
-  /** For each vector of centroids, a bit for each that the last search has multiplied. */
+  /**
+   * For each vector of centroids, a bit for each that the last search has multiplied. Empty if no
+   * renewal is expected.
+   */
   final short[] renewedMasks;
 
   final long[] modelIds = new long[SLOT_COUNT];
@@ -57,9 +61,9 @@ public final class GroupBounds {
   private int checksum;
 
   /** Creates bounds that all fail. */
-  public GroupBounds(int centroidCount, int rowCount) {
+  public GroupBounds(int centroidCount, int rowCount, boolean expectsRenewals) {
     entries = new short[getPaddedCount(centroidCount)];
-    renewedMasks = new short[entries.length / VectorShapes.LANES];
+    renewedMasks = expectsRenewals ? new short[entries.length / VectorShapes.LANES] : NO_MASKS;
     references = new float[SLOT_COUNT * rowCount];
     clear();
   }

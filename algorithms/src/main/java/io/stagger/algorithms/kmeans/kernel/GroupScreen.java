@@ -177,12 +177,11 @@ public final class GroupScreen {
     int count = findFailures(centroids, netDrifts, bounds, slot);
     screenSelected(centroids, 0, Math.ceilDiv(centroids.capacity, LANES), count);
     VectorBounds.storeGaps(rows, bounds, slot, count);
-    for (int vector = 0; vector < Math.ceilDiv(centroids.capacity, LANES); vector++) {
-      bounds.renewedMasks[vector] = (short) rows.failureMasks[vector];
-    }
     for (int index = 0; index < labelCount; index++) {
       bounds.entries[labels[index]] = 0;
-      bounds.renewedMasks[labels[index] / LANES] |= (short) (1 << (labels[index] % LANES));
+    }
+    if (bounds.renewedMasks.length > 0) {
+      recordRenewed(bounds.renewedMasks);
     }
     // Lower thresholds keep every bound valid.
     computeDistanceLimits(centroids, -1, bounds.references, slot * panels.length * WIDTH);
@@ -210,13 +209,24 @@ public final class GroupScreen {
     VectorBounds.findFailures(this, bounds, GroupBounds.NO_SLOT, centroids.capacity);
     int count = 0;
     for (int vector = 0; vector < vectorCount; vector++) {
-      rows.failureMasks[vector] &= ~bounds.renewedMasks[vector];
+      if (vector < bounds.renewedMasks.length) {
+        rows.failureMasks[vector] &= ~bounds.renewedMasks[vector];
+      }
       count += Integer.bitCount(rows.failureMasks[vector]);
     }
     findsCandidates = false;
     screenSelected(centroids, 0, vectorCount, count);
     VectorBounds.storeGaps(rows, bounds, slot, count);
     return count;
+  }
+
+  private void recordRenewed(short[] renewedMasks) {
+    for (int vector = 0; vector < renewedMasks.length; vector++) {
+      renewedMasks[vector] = (short) rows.failureMasks[vector];
+    }
+    for (int index = 0; index < labelCount; index++) {
+      renewedMasks[labels[index] / LANES] |= (short) (1 << (labels[index] % LANES));
+    }
   }
 
   /** Sets the growth of each slot up to the {@link #distanceLimits}, and its drifts. */

@@ -210,7 +210,7 @@ public final class PartitionSearch {
     }
     @Nullable GroupBounds[] bounds = findBounds();
     for (int group = 0; bounds != null && group < groupCount; group++) {
-      GroupBounds restored = new GroupBounds(context.shape.centroidCount(), getRowCount(group));
+      GroupBounds restored = createBounds(group);
       restored.readFrom(source);
       bounds[group] = restored;
     }
@@ -248,6 +248,11 @@ public final class PartitionSearch {
 
   private Panel createPanel(boolean encodesRemainders) {
     return new Panel(multiplier, encodesRemainders, context.findProjection(multiplier));
+  }
+
+  private GroupBounds createBounds(int group) {
+    SearchShape shape = context.shape;
+    return new GroupBounds(shape.centroidCount(), getRowCount(group), shape.renewsBounds());
   }
 
   private int getRowCount(int group) {
@@ -373,7 +378,7 @@ public final class PartitionSearch {
       } else {
         GroupBounds groupBounds = bounds[group];
         if (groupBounds == null) {
-          groupBounds = new GroupBounds(centroidCount, getRowCount(group));
+          groupBounds = createBounds(group);
           bounds[group] = groupBounds;
         }
         groupBounds.chooseRangeIfEmpty(

@@ -72,6 +72,11 @@ public record SearchShape(int centroidCount, int dimensionCount) {
         >= MIN_PRODUCTS_PER_BOUND_BYTE * boundBytes;
   }
 
+  /** With a small model, a renewal would mostly load panels and test bounds a second time. */
+  public boolean renewsBounds() {
+    return transfersBounds();
+  }
+
   boolean canPrune() {
     return centroidCount > MIN_PRUNED_COUNT;
   }
