@@ -259,7 +259,8 @@ final class RoundDriver<M>
     if (scheduler.isWaiting() && !stealer.isExpectingGrant()) {
       scheduler.sealBatchIfWaiting();
     }
-    if (!models.hasNextState()) {
+    // All workers wait for the root of a single shard, which needs all of its threads.
+    if (!models.hasNextState() && !(state.hasSingleShard() && router.isFirstRoot())) {
       preparer.startTasks();
     }
   }

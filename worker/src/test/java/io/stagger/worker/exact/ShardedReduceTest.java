@@ -70,6 +70,22 @@ class ShardedReduceTest {
   }
 
   @Test
+  void theRootOfASingleShardPreparesNoMap() {
+    ExactScenario scenario = createScenario(new StageHarness(5, 8, 4, 1), 8, 4);
+    scenario.useShardedJob(LARGE_SUM_BYTES, 1);
+    scenario.startAttempt();
+    scenario.runUntilRound(1);
+    List.of(0, 1).forEach(scenario.harness::takeReport);
+    scenario.runUntilRound(2);
+
+    assertThat(scenario.harness.takeReport(0).getSpansList())
+        .noneMatch(span -> span.getName().equals("prepare map"));
+    assertThat(scenario.harness.takeReport(1).getSpansList())
+        .anyMatch(span -> span.getName().equals("prepare map"));
+    scenario.finishAndVerify();
+  }
+
+  @Test
   void preparedMapsSurviveTheLossOfAWorker() {
     ExactScenario scenario = createScenario(new StageHarness(6, 8, 4, 1), 8, 32);
     ShardedHashChainJob job = scenario.useShardedJob(LARGE_SUM_BYTES, 1);

@@ -140,6 +140,11 @@ public final class ReduceRouter {
     return worker == getLocalWorker();
   }
 
+  /** Returns whether this worker is the root that gets all rows of a round with a single shard. */
+  public boolean isFirstRoot() {
+    return assignRoles(createRootFanout(0), /* followsHints= */ true)[0] == getLocalWorker();
+  }
+
   int getLocalWorker() {
     return topology.getLocalWorker();
   }
