@@ -109,13 +109,13 @@ final class Driver
         new Balancer(
             context, grid, executor, links, board, inboxes, table, loader, meter, reassigns,
             onEvent);
-    planner = new EpochPlanner(grid, job, links, board, exchange);
+    SolveTimer solveTimer = new SolveTimer(loop, job, memoryBytes, this::estimateStepNanos);
+    planner = new EpochPlanner(grid, job, links, board, exchange, solveTimer);
     CheckpointTimer timer =
         new CheckpointTimer(loop, switches, job.getMode(), assignment, this::estimateStepNanos);
     recovery =
         new Recovery(grid, detector, links, board, planner, timer, reassigns, this::startEpoch);
     solver = new Solver(grid, job, executor, links, onEvent);
-    SolveTimer solveTimer = new SolveTimer(loop, job, memoryBytes, this::estimateStepNanos);
     root =
         new EpochRoot(
             context,
@@ -333,7 +333,7 @@ final class Driver
 
   @Override
   public void onTotalsApplied(HeldUnit unit) {
-    if (links.getEpoch().getSolvedShare() > 0) {
+    if (Solver.hasSolve(links.getEpoch())) {
       solver.gatherUnit(unit);
     }
   }

@@ -27,16 +27,24 @@ final class EpochPlanner {
   private final Links links;
   private final StatusBoard board;
   private final Exchange exchange;
+  private final SolveTimer solveTimer;
   private Progress progress = Progress.getDefaultInstance();
   private long minEpochId;
   private boolean hasUnconfirmedSnapshot;
 
-  EpochPlanner(Grid grid, UnitJob job, Links links, StatusBoard board, Exchange exchange) {
+  EpochPlanner(
+      Grid grid,
+      UnitJob job,
+      Links links,
+      StatusBoard board,
+      Exchange exchange,
+      SolveTimer solveTimer) {
     this.grid = grid;
     this.job = job;
     this.links = links;
     this.board = board;
     this.exchange = exchange;
+    this.solveTimer = solveTimer;
   }
 
   /**
@@ -169,6 +177,9 @@ final class EpochPlanner {
                         progress.getGlobalRounds() + (snapshot == Epoch.Snapshot.NONE ? 0 : 1)));
     if (board.hasConstantTotals()) {
       next.setConstantTotals(TotalsCodec.encodeTotals(requireNonNull(board.findGlobalTotals())));
+      if (snapshot != Epoch.Snapshot.FINAL && !grid.getPlacement().isHandoverRequested()) {
+        next.setSolvedShare(solveTimer.getSolvedShare());
+      }
     }
     return addSlots(next, excludedSlots);
   }

@@ -368,6 +368,7 @@ final class EpochRoot {
     if (!Double.isFinite(reduction.residual())) {
       return;
     }
+    solveTimer.recordEstimate(reduction);
     Progress previous = planner.getProgress();
     long rounds = planner.countRounds();
     Progress progress = Convergence.recordEstimate(previous, reduction.estimate(), rounds);
@@ -395,15 +396,9 @@ final class EpochRoot {
             || reduction.residual() == 0
             || isStalled)) {
       startNextEpoch(target, Epoch.Content.TOTALS, Epoch.Snapshot.FINAL);
-    } else if (solveTimer.recordEstimate(reduction)
-        && job.getMode() == ExchangeMode.CHANGES
-        && board.hasConstantTotals()) {
+    } else if (solveTimer.isDue() && board.hasConstantTotals()) {
       Epoch.Snapshot kind = isCheckpointDue() ? Epoch.Snapshot.CHECKPOINT : Epoch.Snapshot.NONE;
-      epochStarter.accept(
-          planner
-              .planNextEpoch(Epoch.Content.TOTALS, kind, planner.chooseExcludedSlots())
-              .setSolvedShare(solveTimer.getSolvedShare())
-              .build());
+      startNextEpoch(target, Epoch.Content.TOTALS, kind);
     }
   }
 
@@ -439,7 +434,8 @@ final class EpochRoot {
     Round target = round;
     if (target != null && isRunningTasks(target) && isCheckpointDue()) {
       int minTaskCount = job.getMode() == ExchangeMode.CHANGES ? grid.getUnitCount() : 1;
-      if (needsHandover() || board.countTasks() >= minTaskCount) {
+      if (needsHandover()
+          || (board.countTasks() >= minTaskCount && !solveTimer.isAwaitingEstimate())) {
         startNextEpoch(target, Epoch.Content.TOTALS, Epoch.Snapshot.CHECKPOINT);
       }
     }

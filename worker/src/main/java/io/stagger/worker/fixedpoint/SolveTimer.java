@@ -2,12 +2,13 @@ package io.stagger.worker.fixedpoint;
 
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.fixedpoint.proto.Epoch;
+import io.stagger.worker.fixedpoint.unit.ExchangeMode;
 import io.stagger.worker.fixedpoint.unit.UnitJob;
 import java.util.function.LongSupplier;
 
 /**
- * Decides when a root starts an epoch with a {@linkplain Solver solve}: once the estimate has taken
- * longer to halve than a solve takes.
+ * Decides which epochs have a {@linkplain Solver solve}. Those that exchange totals anyway have
+ * one, and the root starts another once the estimate has taken longer to halve than a solve takes.
  */
 final class SolveTimer {
   /**
@@ -34,7 +35,9 @@ final class SolveTimer {
   private final EventLoop loop;
   private final LongSupplier stepNanos;
   private final double solvedShare;
+  private final boolean allowsSolves;
 
+  private boolean needsSolves;
   private boolean hasSolve;
   private long startNanos;
   private long solveNanos;
@@ -49,20 +52,26 @@ final class SolveTimer {
         Math.min(
             Math.clamp(MIN_SOLVED_SIZE / graphSize, MAX_SOLVED_SHARE, 1),
             (double) memoryBytes / MEMORY_BYTES_PER_EDGE / graphSize);
+    allowsSolves = job.getMode() == ExchangeMode.CHANGES && solvedShare >= MIN_SOLVED_SHARE;
   }
 
+  /** Returns the share of each unit that an epoch should solve, or 0 if the job needs no solves. */
   double getSolvedShare() {
-    return solvedShare;
+    return needsSolves ? solvedShare : 0;
   }
 
   void startEpoch(Epoch epoch) {
-    hasSolve = epoch.getSolvedShare() > 0;
+    hasSolve = Solver.hasSolve(epoch);
     startNanos = loop.nanoTime();
     halvedEstimate = Double.POSITIVE_INFINITY;
   }
 
-  /** Records the estimate of {@code reduction}, and returns whether a solve is due. */
-  boolean recordEstimate(StatusBoard.Reduction reduction) {
+  /** Only the estimate after a solve updates the residual by which the units choose their tasks. */
+  boolean isAwaitingEstimate() {
+    return hasSolve && halvedEstimate == Double.POSITIVE_INFINITY;
+  }
+
+  void recordEstimate(StatusBoard.Reduction reduction) {
     long nowNanos = loop.nanoTime();
     if (halvedEstimate == Double.POSITIVE_INFINITY) {
       solveNanos = hasSolve ? nowNanos - startNanos : 0;
@@ -71,8 +80,13 @@ final class SolveTimer {
       halvedEstimate = reduction.estimate();
       halvingNanos = nowNanos;
     }
-    return reduction.amplification() >= MIN_AMPLIFICATION
-        && solvedShare >= MIN_SOLVED_SHARE
-        && nowNanos - halvingNanos > Math.max(solveNanos, SOLVE_STEPS * stepNanos.getAsLong());
+    needsSolves = allowsSolves && reduction.amplification() >= MIN_AMPLIFICATION;
+  }
+
+  /** Returns whether a solve is worth an exchange of totals of its own. */
+  boolean isDue() {
+    return needsSolves
+        && loop.nanoTime() - halvingNanos
+            > Math.max(solveNanos, SOLVE_STEPS * stepNanos.getAsLong());
   }
 }

@@ -2,6 +2,7 @@ package io.stagger.worker.fixedpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stagger.worker.fixedpoint.proto.Epoch;
 import io.stagger.worker.fixedpoint.proto.Message;
 import io.stagger.worker.fixedpoint.unit.GatheredSystem;
 import io.stagger.worker.fixedpoint.unit.SourceIndex;
@@ -43,6 +44,10 @@ final class Solver {
     this.executor = executor;
     this.links = links;
     this.onEvent = onEvent;
+  }
+
+  static boolean hasSolve(Epoch epoch) {
+    return epoch.getSolvedShare() > 0 && epoch.getSchedule() == Epoch.Schedule.EAGER;
   }
 
   void startEpoch() {

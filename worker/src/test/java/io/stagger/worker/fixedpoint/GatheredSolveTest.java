@@ -152,17 +152,34 @@ class GatheredSolveTest {
     awaitCertifiedRanks(fixture);
   }
 
-  /** A worker's standby has been replaced shortly before it, and so has lost its backups. */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void convergesWhileWorkersAreReplacedInTurn(long seed) {
+  void checkpointsHaveSolvesWhileWorkerLeaves(long seed) {
+    FixedPointFixture fixture = createFixture(seed);
+    fixture.spec.putTuning("checkpoint-interval-millis", "0");
+    fixture.startAttempt();
+    fixture.harness.runUntil(() -> countSolves(fixture) > 0);
+
+    fixture.harness.markLeaving((int) (seed % WORKER_COUNT));
+
+    awaitCertifiedRanks(fixture);
+    assertThat(fixture.listRecoveries()).hasSize(1);
+    assertThat(fixture.epochs.values())
+        .anyMatch(
+            epoch -> Solver.hasSolve(epoch) && epoch.getSnapshot() == Epoch.Snapshot.CHECKPOINT);
+  }
+
+  /** Two rounds are too few to notice a slow convergence, so the recoveries must have solves. */
+  @ParameterizedTest
+  @CsvSource({"0, 4", "1, 4", "0, 2", "1, 2"})
+  void convergesWhileWorkersAreReplacedInTurn(long seed, int roundsPerLoss) {
     FixedPointFixture fixture = createFixture(seed);
     StageHarness harness = fixture.harness;
     fixture.startAttempt();
 
     for (int lossCount = 0; !harness.isFinished(); lossCount++) {
       assertThat(lossCount).isLessThan(25);
-      int endRound = fixture.countRounds() + 4;
+      int endRound = fixture.countRounds() + roundsPerLoss;
       harness.runUntil(() -> fixture.countRounds() >= endRound || harness.isFinished());
       if (!harness.isFinished()) {
         harness.killWorker(lossCount % WORKER_COUNT);
