@@ -82,7 +82,7 @@ class HandoverTest {
   }
 
   @Test
-  @ExpectedToFail("the job takes 990 ms, and the limit is 899 ms")
+  @ExpectedToFail("the job takes 941 ms, and the limit is 899 ms")
   void jobInThreeGroupsTakesTwoThirdsOfAcceleratedBarrierTimeAtDefaultTolerance() {
     assertTakesTwoThirdsOf(1349, 3, "1e-6");
   }
