@@ -106,6 +106,24 @@ class AbsentShardHolderScenarioTest extends LostMachineScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A new leader counts each host's downtime from its own election.",
+      withExceptions = AssertionError.class)
+  void anElectionDoesNotExtendTheWaitForAnAbsentHost() {
+    String location = shards.getPath().resolve("edges").toString();
+    killMachine();
+    String jobId = submitJob(createSpec().setInput(InputSpec.newBuilder().setLocation(location)));
+    simulator.runFor(Duration.ofSeconds(90));
+    var leader = cluster.findLeader();
+    leader.losePower();
+    leader.startIfStopped();
+    simulator.runFor(Duration.ofSeconds(60));
+
+    var job = client.call(service -> service.awaitJob(jobId, Duration.ZERO));
+    assertThat(job.getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE);
+  }
+
+  @Test
   @ExpectedToFail("A job that waits for absent workers counts among the running jobs.")
   void jobsThatWaitForAnAbsentHostDelayNoOtherJob() throws IOException {
     Path input = Files.copy(getEdgeFile(), shards.mountHost("host-3").resolve("edges"));
