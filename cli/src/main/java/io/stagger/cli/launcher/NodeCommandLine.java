@@ -21,13 +21,16 @@ final class NodeCommandLine {
   /** Above this, workers run at low priority, so that coordinators get the CPU to keep a leader. */
   private static final int MAX_WORKERS_PER_CORE = 8;
 
+  /** Above this, a worker's share of a core would mostly go to its compilers. */
+  private static final int MAX_COMPILING_WORKERS_PER_CORE = 4;
+
   private NodeCommandLine() {}
 
   static ProcessBuilder createProcessBuilder(Node node, Settings settings, boolean attached) {
     ProcessBuilder builder = new ProcessBuilder();
     List<String> command = builder.command();
     boolean isWorker = node.role() == Node.Role.WORKER;
-    boolean hasLowPriority = isWorker && isOversubscribed(settings);
+    boolean hasLowPriority = isWorker && computeWorkersPerCore(settings) > MAX_WORKERS_PER_CORE;
     // A session of its own keeps the terminal's signals from the node. macOS has no setsid.
     // Linux's autogroup scheduling applies nice values only within one session.
     if (System.getProperty("os.name").equals("Linux") && !(attached && hasLowPriority)) {
@@ -57,7 +60,7 @@ final class NodeCommandLine {
     } else {
       command.addAll(List.of("-XX:MaxRAMPercentage=25", "-Xms64m", "-XX:ActiveProcessorCount=4"));
     }
-    if (hasLowPriority) {
+    if (isWorker && isOversubscribed(settings)) {
       command.add(toOptionFileArgument("oversubscribed-worker.options"));
     }
     command.addAll(settings.getList(isWorker ? "worker-java-option" : "coordinator-java-option"));
@@ -74,8 +77,11 @@ final class NodeCommandLine {
   }
 
   private static boolean isOversubscribed(Settings settings) {
-    return settings.getWorkerCount()
-        > MAX_WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors();
+    return computeWorkersPerCore(settings) > MAX_COMPILING_WORKERS_PER_CORE;
+  }
+
+  private static double computeWorkersPerCore(Settings settings) {
+    return (double) settings.getWorkerCount() / Runtime.getRuntime().availableProcessors();
   }
 
   /** A supervisor outlives the launch script's check of the cache's files. */
