@@ -80,3 +80,8 @@ The host was too loaded to time whole commands, which varied from 10.5 to 16.4 s
 
 k = 262,144 x 768 on two workers of 16 GiB and two threads, with 520,000 points, seeding and 6 rounds, took 253 s at 4d80fb93. The larger worker peaked at 14,330 MiB resident.
 The cluster sizes, the inertia and 1,000 sampled labels were verified, and no means. It ran once.
+
+k = 65,536 on two workers of 4 GiB, with 200,000 points and 8 rounds, peaked at 4,041, 3,948 and 3,931 MiB in three runs at ffb688d1, whose results were not checked. That is up from [3,728](worker-memory.md).
+The borrowed bounds explain about 100 MiB of it, and the rest was not isolated.
+
+An eighth of `page-32` took 102 s without stragglers, with labels and means verified. Its workers of 3 GiB peaked at 3,149 MiB resident, of which 2,942 were anonymous.
