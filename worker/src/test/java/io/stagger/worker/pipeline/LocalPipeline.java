@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -37,7 +38,8 @@ public final class LocalPipeline {
    * Creates a runner.
    *
    * @param splitOpener returns a new {@link TaskContext#readRows} for the split at an index
-   * @param checksDeterminism whether every task runs twice, and must give the same bytes
+   * @param checksDeterminism whether every task runs again after a cancelled run, and must give the
+   *     same bytes
    */
   public LocalPipeline(IntFunction<Predicate<EdgeBatch>> splitOpener, boolean checksDeterminism) {
     this.splitOpener = splitOpener;
@@ -90,14 +92,24 @@ public final class LocalPipeline {
   }
 
   private Run runTask(Phase phase, int task) {
-    Run run = new Run(phase, task);
+    Run run = new Run(phase, task, Integer.MAX_VALUE);
     if (checksDeterminism) {
-      Run repeated = new Run(phase, task);
+      runCancelledTask(phase, task, run.writeCount / 2);
+      Run repeated = new Run(phase, task, Integer.MAX_VALUE);
       String name = phase.getName() + " " + task;
       assertArrayEquals(run.summary, repeated.summary, name);
       assertEquals(describeOutputs(run), describeOutputs(repeated), name);
     }
     return run;
+  }
+
+  /** A cancellation must leave nothing in the objects that the next run reuses. */
+  private void runCancelledTask(Phase phase, int task, int maxWriteCount) {
+    try {
+      assertEquals(0, new Run(phase, task, maxWriteCount).writeCount);
+    } catch (CancellationException expected) {
+      // Only a task that writes nothing returns.
+    }
   }
 
   private static List<Object> describeOutputs(Run run) {
@@ -117,9 +129,12 @@ public final class LocalPipeline {
     private final long inputBytes;
     private final long cpuNanos;
     private final byte[] summary;
+    private final int maxWriteCount;
+    private int writeCount;
     private @Nullable Predicate<EdgeBatch> reader;
 
-    Run(Phase phase, int task) {
+    Run(Phase phase, int task, int maxWriteCount) {
+      this.maxWriteCount = maxWriteCount;
       this.task = task;
       inputs = new ArrayList<>(phase.listInputs(task).stream().map(this::collectPieces).toList());
       inputBytes = inputs.stream().flatMap(List::stream).mapToLong(Piece::length).sum();
@@ -141,6 +156,12 @@ public final class LocalPipeline {
             .forEach(pieces::addAll);
       }
       return pieces;
+    }
+
+    private void countWrite() {
+      if (writeCount++ == maxWriteCount) {
+        throw new CancellationException();
+      }
     }
 
     List<Piece> listAllPieces() {
@@ -165,6 +186,7 @@ public final class LocalPipeline {
 
     @Override
     public void writePiece(int output, int partition, byte[] bytes, int offset, int length) {
+      countWrite();
       // The padding gives each piece a nonzero offset, as in the runtime.
       byte[] padded = new byte[length + 1];
       System.arraycopy(bytes, offset, padded, 1, length);
@@ -181,6 +203,7 @@ public final class LocalPipeline {
 
     @Override
     public void storeBlock(String role, int partition, MemorySegment content) {
+      countWrite();
       blocks.computeIfAbsent(role, _ -> new TreeMap<>()).put(partition, content);
     }
   }
