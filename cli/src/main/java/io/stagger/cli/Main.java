@@ -21,7 +21,6 @@ import io.stagger.cli.launcher.ClassPreloading;
 import io.stagger.cli.launcher.EarlyClusterStart;
 import io.stagger.cli.launcher.ShutdownHook;
 import io.stagger.cli.launcher.SystemCalls;
-import io.stagger.cli.warmup.ImportWarmUp;
 import io.stagger.cli.warmup.KernelWarmUp;
 import java.util.List;
 import java.util.Locale;
@@ -89,9 +88,6 @@ public final class Main {
     if (hostsCluster) {
       if (List.of("kmeans", "assign").contains(arguments[0])) {
         ClassPreloading.startTask(Executors.callable(KernelWarmUp::runKMeans));
-      } else if (List.of("pagerank", "wcc", "sssp", "bfs").contains(arguments[0])
-          && ImportWarmUp.isUseful()) {
-        ClassPreloading.startTask(ImportWarmUp::runImports);
       }
       ClassPreloading.preloadCommand();
       ClassPreloading.preloadCluster();
