@@ -49,6 +49,24 @@ But a worker without tasks gets no results, and then planned each missed phase i
 - **A cancelled fetch** is still answered in full.
 - Starting the iteration before the second copies would hide at most 10 s, on links that the iteration needs too. It was not built.
 
+## The tail of the build
+
+In the [second night on 250 machines](page-time-table.md), 90% of the machines had built their units at 40 s, and the import ended at 63 s.
+A machine sends 1.5 GB of second copies through a link of about 100 MB/s, which slows down with its processor. So the tail is the bytes on the slowest link.
+
+| Option | Effect on that link | Verdict |
+|---|---|---|
+| Repeat its builds elsewhere | It sends about three times a block's size as input, and receives the block as its home. | It was happening, by my reading of the code: builds that wait for a full write buffer look overdue. They are now left alone. That night's traces were not at hand, so this cause is not confirmed. |
+| A neighbor parses its files again | None. But one neighbor then needs about 7 s to parse, 3 s to index and 12 s to build and send. | No faster than a machine at a third of the speed. Not built. |
+| Iterate before the second copies exist | The same bytes, beside the iteration's | A loss in that time would repeat the import. Not built. |
+| **Pack the chunks** (`IntegerPacker`) | 0.62 to 0.63 of the bytes in crawl order, and 0.69 with hashed ids | Built. Packing takes 0.8 ns a byte and unpacking 0.6, on a busy Xeon. That is a loss on a network whose bytes cost under 4 ns. |
+
+In frames of 32 values, near edges need 10.7 to 11.6 bits, and their deltas 10.1 to 10.9, so the packer takes no deltas. The deltas' entropy is 6.5 to 7.6 bits.
+
+**No gain in time has been shown.** In one run on 32 machines under `rotating` with both changes, a machine sent about 1.07 GB during the build.
+The phase took 17 s, against 16 s in the run above, on other machines and with other changes. The median machine had built its units after 7.6 s, and two slowed ones after 12 and 13 s. The last copy followed 4.4 s later.
+So slowed machines still delay the import by at least 4 s. Neither change has run on 250 machines.
+
 ## A death every 5 s
 
 With 60 million hashed edges, seven workers on four cores, and the oldest replaced every 5 s, the import did not end within 90 s in three runs. It had earlier taken 28 to 66 s, and had also timed out under load.
