@@ -1,3 +1,4 @@
+import fcntl
 import json
 import os
 import shutil
@@ -5,7 +6,7 @@ import socket
 import subprocess
 import threading
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from http.server import HTTPServer
 from pathlib import Path
@@ -25,6 +26,14 @@ def wait_until(condition):
         time.sleep(0.1)
 
 
+@contextmanager
+def lock_free_ports():
+    """Keep parallel test processes from choosing a port that one has chosen but not yet bound."""
+    with open(__file__) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
+
+
 @dataclass
 class LocalCluster:
     directory: Path
@@ -33,7 +42,9 @@ class LocalCluster:
         command = [STAGGER, *arguments, "--cluster", self.directory, "--json"]
         environment = {**os.environ, "STAGGER_SKIP_CDS": "1"}
         working_directory = working_directory or self.directory.parent
-        return json.loads(subprocess.check_output(command, env=environment, cwd=working_directory))
+        with lock_free_ports() if arguments[:2] == ("cluster", "start") else nullcontext():
+            output = subprocess.check_output(command, env=environment, cwd=working_directory)
+        return json.loads(output)
 
     def send_signal(self, node_id, signal_number):
         nodes = self.run_command("cluster", "status")["nodes"]
@@ -113,28 +124,27 @@ def s3_filesystem(tmp_path_factory, isolate_aws_environment):
         yield None
         return
     directory = tmp_path_factory.mktemp("seaweed")
-    command, port = create_seaweed_command(directory)
-    url = f"http://127.0.0.1:{port}"
-    with (
-        subprocess.Popen(command, cwd=directory, stderr=subprocess.DEVNULL) as server,
-        pytest.MonkeyPatch.context() as patch,
-    ):
+    with ExitStack() as resources:
+        with lock_free_ports():
+            command, port = create_seaweed_command(directory)
+            server = subprocess.Popen(command, cwd=directory, stderr=subprocess.DEVNULL)
+            resources.enter_context(server)
+            resources.callback(server.kill)
+            wait_until(lambda: is_listening(port))
+        url = f"http://127.0.0.1:{port}"
+        patch = resources.enter_context(pytest.MonkeyPatch.context())
         patch.setenv("AWS_ENDPOINT_URL_S3", url)
         patch.setenv("AWS_ACCESS_KEY_ID", "test-key")
         patch.setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
-        try:
-            wait_until(lambda: is_listening(port))
-            filesystem = fs.S3FileSystem(
-                access_key="test-key",
-                secret_key="test-secret",
-                region="us-east-1",
-                endpoint_override=url,
-                allow_bucket_creation=True,
-            )
-            filesystem.create_dir("bucket")
-            yield filesystem
-        finally:
-            server.kill()
+        filesystem = fs.S3FileSystem(
+            access_key="test-key",
+            secret_key="test-secret",
+            region="us-east-1",
+            endpoint_override=url,
+            allow_bucket_creation=True,
+        )
+        filesystem.create_dir("bucket")
+        yield filesystem
 
 
 @pytest.fixture(scope="session")
