@@ -84,7 +84,8 @@ public final class Leader {
     admission = new Admission(term, sessions);
     repair = new RepairScheduler(term, sessions, departures, random, settings.copyCount());
     surplusCopies = new SurplusCopyPolicy(term, sessions, repair);
-    var deferredFailures = new DeferredFailures(term.getState().getWorkers(), sessions);
+    var deferredFailures =
+        new DeferredFailures(term.getState().getWorkers(), sessions, term.getLoop()::nanoTime);
     var aborter = new JobAborter(term, sessions, monitor, deferredFailures);
     rollbacks = new RollbackDetector(term, sessions, () -> stopped);
     var confirmer = new ResultConfirmer(term, sessions, monitor, aborter, repair);

@@ -106,6 +106,27 @@ class AbsentShardHolderScenarioTest extends LostMachineScenario {
   }
 
   @Test
+  void laterOutagesDoNotExtendTheWaitForAbsentHosts() {
+    String location = shards.getPath().resolve("edges").toString();
+    killMachine();
+    String jobId = submitJob(createSpec().setInput(InputSpec.newBuilder().setLocation(location)));
+    var workers = cluster.listWorkers();
+    for (int host = 0; host < 3; host++) {
+      simulator.runFor(Duration.ofSeconds(30));
+      workers.get(host).losePower();
+      workers.get(host + 4).losePower();
+      simulator.runFor(Duration.ofSeconds(15));
+      int previousHost = (host + 3) % 4;
+      workers.get(previousHost).startIfStopped();
+      workers.get(previousHost + 4).startIfStopped();
+    }
+    simulator.runFor(Duration.ofSeconds(15));
+
+    var job = client.call(service -> service.awaitJob(jobId, Duration.ZERO));
+    assertThat(job.getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "A new leader counts each host's downtime from its own election.",
       withExceptions = AssertionError.class)

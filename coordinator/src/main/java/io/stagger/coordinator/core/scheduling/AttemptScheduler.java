@@ -184,7 +184,7 @@ final class AttemptScheduler {
   /** Returns false if the job must wait, and shows why, or if it has proposed the job's failure. */
   private boolean checkStartConditions(JobStage stage, List<WorkerInfo> workers) {
     JobRecord job = stage.job();
-    Failure expired = deferredFailures.findExpiredFailure(job.getId());
+    Failure expired = deferredFailures.findExpiredFailure(job);
     if (expired != null) {
       // A refused recomputation would keep a job waiting even after its data is lost for good.
       boolean isRecomputing =

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,16 +30,21 @@ public final class DeferredFailures {
    * Without {@code absentHosts}, the job waits only for workers that are not yet down.
    *
    * @param isOfRepeatedStage whether the failure ends with the recomputation of the job's stage
+   * @param startNanos the start of this wait, minus the durations of the job's earlier waits
    */
-  private record Deferred(Failure failure, List<String> absentHosts, boolean isOfRepeatedStage) {}
+  private record Deferred(
+      Failure failure, List<String> absentHosts, boolean isOfRepeatedStage, long startNanos) {}
 
   private final WorkerTable workers;
   private final WorkerSessions sessions;
   private final Map<String, Deferred> deferredByJob = new HashMap<>();
+  private final Map<String, Long> waitedNanosByJob = new HashMap<>();
+  private final LongSupplier nanoClock;
 
-  public DeferredFailures(WorkerTable workers, WorkerSessions sessions) {
+  public DeferredFailures(WorkerTable workers, WorkerSessions sessions, LongSupplier nanoClock) {
     this.workers = workers;
     this.sessions = sessions;
+    this.nanoClock = nanoClock;
   }
 
   /** Returns false if {@code failure} of the running attempt of {@code stage} is final. */
@@ -59,18 +65,29 @@ public final class DeferredFailures {
           new Deferred(
               failure,
               needsAllHosts ? stage.getAssignment().getAbsentHostsList() : List.of(),
-              stage.job().getEarlierStagesCount() > 0));
+              stage.job().getEarlierStagesCount() > 0,
+              nanoClock.getAsLong() - waitedNanosByJob.getOrDefault(stage.job().getId(), 0L)));
     }
     return isDeferred;
   }
 
-  /** Returns the job's deferred failure if none of its absent hosts is expected to return. */
-  @Nullable Failure findExpiredFailure(String jobId) {
-    Deferred deferred = deferredByJob.get(jobId);
-    return deferred != null
-            && !deferred.absentHosts().isEmpty()
-            && listAbsentHosts(deferred).stream()
-                .allMatch(host -> !host.isEmpty() && host.stream().noneMatch(this::mayReturn))
+  /**
+   * Returns the job's deferred failure if none of its absent hosts is expected to return. Under
+   * continuous preemption some host has always just gone down, so the waits of a job that is not
+   * accepted share one {@link #HOST_TIMEOUT}.
+   */
+  @Nullable Failure findExpiredFailure(JobRecord job) {
+    Deferred deferred = deferredByJob.get(job.getId());
+    if (deferred == null || deferred.absentHosts().isEmpty()) {
+      return null;
+    }
+    Duration waited =
+        job.getAccepted() || !job.getRecomputedJobId().isEmpty()
+            ? Duration.ZERO
+            : Duration.ofNanos(nanoClock.getAsLong() - deferred.startNanos());
+    return listAbsentHosts(deferred).stream()
+            .allMatch(host ->
+                !host.isEmpty() && host.stream().noneMatch(worker -> mayReturn(worker, waited)))
         ? deferred.failure()
         : null;
   }
@@ -78,9 +95,12 @@ public final class DeferredFailures {
   /** Returns null, and forgets the job's failure, once the workers that it needs answer. */
   @Nullable String updateWaitReason(String jobId) {
     Deferred deferred = deferredByJob.get(jobId);
-    if (deferred != null && lacksWorkers(deferred)) {
+    if (deferred == null) {
+      return null;
+    } else if (lacksWorkers(deferred)) {
       return "waiting for absent workers: " + deferred.failure().getMessage();
     }
+    waitedNanosByJob.put(jobId, nanoClock.getAsLong() - deferred.startNanos());
     deferredByJob.remove(jobId);
     return null;
   }
@@ -96,7 +116,9 @@ public final class DeferredFailures {
   }
 
   void retainJobs(List<JobRecord> activeJobs) {
-    deferredByJob.keySet().retainAll(activeJobs.stream().map(JobRecord::getId).toList());
+    List<String> activeIds = activeJobs.stream().map(JobRecord::getId).toList();
+    deferredByJob.keySet().retainAll(activeIds);
+    waitedNanosByJob.keySet().retainAll(activeIds);
     for (JobRecord job : activeJobs) {
       Deferred deferred = deferredByJob.get(job.getId());
       if (deferred != null && deferred.isOfRepeatedStage() && job.getEarlierStagesCount() == 0) {
@@ -121,9 +143,11 @@ public final class DeferredFailures {
     return sessions.isResponsive(worker) && !sessions.isLate(worker, LateWorkerPolicy.MIN_SILENCE);
   }
 
-  private boolean mayReturn(WorkerRecord worker) {
+  private boolean mayReturn(WorkerRecord worker, Duration waited) {
     return !worker.getDraining()
-        && (worker.getUp() || sessions.getDowntime(worker.getInfo()).compareTo(HOST_TIMEOUT) < 0);
+        && (worker.getUp()
+            || (sessions.getDowntime(worker.getInfo()).compareTo(HOST_TIMEOUT) < 0
+                && waited.compareTo(HOST_TIMEOUT) < 0));
   }
 
   private List<List<WorkerRecord>> listAbsentHosts(Deferred deferred) {
