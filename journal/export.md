@@ -122,4 +122,4 @@ Each of them had assembled that model a few seconds earlier.
 
 A worker now keeps the finished model for 30 s, or until the next iteration, behind a soft reference. The key is the attempt, which is also the scope of the result's blocks.
 Only a worker without it, as after a restart or in a later export, uses the relays. A job's jar closes with its attempt, so its model is not kept.
-Omitting the file on most machines would have been cheaper still, but changes what users find there. **The gain is not timed on separate machines.**
+Omitting the file on most machines would have been cheaper still, but changes what users find there. On 32 machines the export then took 0.9 s, with no control run. **It is not timed on 250.**

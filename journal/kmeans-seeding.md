@@ -105,3 +105,6 @@ One process with four threads, 1.5 million embeddings, k = 50,000, on a busy mac
 
 The price is two short rounds, so jobs below 128 MiB of candidates have no pilot. I expect a net gain of 1 to 2 s at full size, **which no run on separate machines has confirmed**.
 Two thirds of the remaining replay are the int8 kernel on the root's four cores. Spreading those products needs either more intervals or an all-pairs exchange of the candidates, and neither was built.
+
+On 32 machines of four cores, the pilot took 1.6 s and all of seeding 9 s, with no control run. The root meanwhile encoded its own points on two or three threads, and its replay took 4.7 s.
+A substitute that had finished encoding took 2.8 s for the same replay. The root now prepares no maps in those rounds, which is not timed.

@@ -94,4 +94,9 @@ Simulated seconds of the job:
 | Shared tasks | 206 | 296 | 151 | 409 | 368 |
 | And both changes of the routes | 214 | 176 | 158 | 322 | 186 |
 
-**Open.** A third holder that has stolen from a lost home maps all of its slices again, since the stolen ones return to the standby and are inseparable from its sums.
+Other changes then shifted seed 4, and it failed. Its last round had no end for 70 s: two roots had published different hints, so the senders chose different reducers.
+The fallback to the default reducers needs five timeouts without a message, and each loss came sooner. Every message now carries its sender's hints, and both sides adopt the union.
+The five seeds then took 236, 227, 157, 412 and 180 s, and seven more took 132 to 304 s.
+
+**Open.** In the failed run, both copies of a partition were lost, and the new point import took 13 attempts and 64 s, because each death before its layout commit restarts it.
+A third holder that has stolen from a lost home maps all of its slices again, since the stolen ones return to the standby and are inseparable from its sums.

@@ -78,3 +78,24 @@ At f5b3f8b9, on four cores of a 32-core machine whose load average was 30 to 230
 | A new grid drops the bounds of k-means | 8 s of the 27 s above. Keeping those of unmoved points would not shorten the round, which waits for the new workers. The bounds would have to move between attempts. |
 | A point import has no grid, and lost points are imported whole | Not built. Reading all points takes 2 s on 32 machines, and 15 s when four must receive theirs, which bounds the cost of one restart. Workers that join before the points are durable restart the import, as in the failed case above. |
 | Two leaving slots of one unit still cause a handover | It needs notices in two pools before the first worker has handed over: 1 to 4 s for graphs, and up to 28 s for k-means, in the simulator. |
+
+## Workers that double during a k-means
+
+2.5 million points of 128 dimensions, one thread for each worker, and four cores for all processes, on a machine whose load average was 90 to 230. All labels were identical.
+
+**Before the points are durable.** I took the restart of the import for the reason why a short job gains little. 1cf37f22 has the alternative: the import continues, its background writes
+stop yielding, and a new grid takes the joiners. Seconds of the job, with k = 1,000, 30 rounds and the joiners started 2 s into the iteration:
+
+| Design | Alternating runs |
+|---|---|
+| **The import restarts** | 28.9, 31.0, 33.4 |
+| A new grid | 38.0, 30.7, 34.8 |
+| No joiners; four workers from the start | 33.9; 26.0 |
+
+The restart stays. Reading the input again takes about 2 s. A new grid needs 1.3 GB of replicas and as much in copies from the two old workers, and the joiners idle for 6 s.
+Four workers from the start reach only 0.77 of the time on these cores, so the stress case's limit of 0.85 leaves little room for either design.
+
+**Later.** The joiners idled for 5.5 s, until the loss equalled the cost of a switch, and their copies then took 2 s. Growth by a third now switches at once if it saves twice the cost.
+With k = 4,000 and 100 rounds, the rest of the job from round 12 took 60.2 s on two workers and 50.0 s with the doubling, in one run each: **1.2 times as fast, against the target of 1.6**.
+The round without bounds took 5.2 s, and late rounds took 0.36 s against 0.53 s, so even a free switch would have given about 1.5 here.
+Keeping the old workers' bounds across attempts could save about half of that round, and is not built.

@@ -105,6 +105,7 @@ final class RoundDriver<M>
     channel =
         (worker, message, payload, onDelivered) -> {
           message.setEpoch(topology.getPlacement().getEpoch()).setSenderRound(state.round());
+          addHints(message);
           exchange.send(worker, message.build(), payload, onDelivered);
         };
     EventLoop loop = context.getEventLoop();
@@ -320,6 +321,9 @@ final class RoundDriver<M>
 
   private void onMessage(int sender, ExactMessage message, ByteBuffer payload) {
     catchUp.recordPeerRound(sender, message.getSenderRound());
+    if (message.getSenderRound() == state.round()) {
+      reconcileHints(sender, message.getSenderHints());
+    }
     switch (message.getBodyCase()) {
       case PARTIAL -> onPartial(sender, message, payload);
       case UPDATE -> allReduce.onUpdate(new ShardUpdate(message.getUpdate(), payload));
@@ -329,6 +333,25 @@ final class RoundDriver<M>
       case WRITE_REQUEST -> partWriter.onRequest(sender, message.getWriteRequest());
       case WRITE_REPLY -> modelWriter.onReply(message.getWriteReply());
       case BODY_NOT_SET -> {}
+    }
+  }
+
+  private void addHints(ExactMessage.Builder message) {
+    if (!router.getHints().equals(RoleHints.getDefaultInstance())) {
+      message.setSenderHints(router.getHints());
+    }
+  }
+
+  /**
+   * After a failover, two roots may have published different hints. Workers that choose different
+   * reducers complete no reduce, so both sides adopt the union.
+   */
+  private void reconcileHints(int sender, RoleHints senderHints) {
+    if (router.mergeHints(senderHints)) {
+      allReduce.updateRoutes();
+    }
+    if (!router.getHints().equals(senderHints)) {
+      channel.send(sender, ExactMessage.newBuilder());
     }
   }
 

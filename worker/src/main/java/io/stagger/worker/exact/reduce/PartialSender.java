@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  */
 final class PartialSender {
   /**
-   * After a failover, workers can disagree on the role hints, and so on the reducers. After this
+   * Workers that exchange no message can disagree on the role hints and the reducers. After this
    * many timeouts of the failure detector without a message of the reduce, each also sends to the
    * default reducers, on which all agree.
    */

@@ -73,17 +73,21 @@ public record PartialSums(
       slices.or(partial.slices);
       annotations.mergeFrom(partial.annotations);
     }
-    RoleHints hints = annotations.getRoleHints();
-    annotations.setRoleHints(
-        RoleHints.newBuilder()
-            .addAllAvoidedWorkers(new TreeSet<>(hints.getAvoidedWorkersList()))
-            .addAllJoinedWriters(new TreeSet<>(hints.getJoinedWritersList())));
+    annotations.setRoleHints(normalizeHints(annotations.getRoleHints()));
     return new PartialSums(
         slices,
         partials.stream().anyMatch(PartialSums::isBackup),
         false,
         annotations.build(),
         partials.stream().flatMap(sums -> sums.shards.stream()).toList());
+  }
+
+  /** Sorts the lists of {@code hints} and removes their duplicates. */
+  static RoleHints normalizeHints(RoleHints hints) {
+    return RoleHints.newBuilder()
+        .addAllAvoidedWorkers(new TreeSet<>(hints.getAvoidedWorkersList()))
+        .addAllJoinedWriters(new TreeSet<>(hints.getJoinedWritersList()))
+        .build();
   }
 
   /** Adds the encodings and splits the sum for {@code fanout}. Too slow for the event loop. */

@@ -50,6 +50,7 @@ public final class ReduceRouter {
   private final Fanout groupFanout;
   private final int rootsPerShard;
   private final BitSet avoidedWorkers = new BitSet();
+  private RoleHints hints = RoleHints.getDefaultInstance();
 
   /** The block writers of the joiners that have a model. A slot's next worker has another one. */
   private Set<Integer> joinedWriters = Set.of();
@@ -97,6 +98,24 @@ public final class ReduceRouter {
   public void startRound(RoleHints hints) {
     periodStartNanos = loop.nanoTime();
     longestPeriodNanos = 0;
+    applyHints(hints);
+  }
+
+  public RoleHints getHints() {
+    return hints;
+  }
+
+  /** Adds a peer's hints of this round, and returns whether that may have moved a role. */
+  public boolean mergeHints(RoleHints peerHints) {
+    RoleHints previous = hints;
+    if (!peerHints.equals(previous)) {
+      applyHints(PartialSums.normalizeHints(previous.toBuilder().mergeFrom(peerHints).build()));
+    }
+    return !hints.equals(previous);
+  }
+
+  private void applyHints(RoleHints hints) {
+    this.hints = hints;
     avoidedWorkers.clear();
     hints.getAvoidedWorkersList().forEach(avoidedWorkers::set);
     joinedWriters = Set.copyOf(hints.getJoinedWritersList());
