@@ -234,7 +234,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |
 | Copying the template over a directory that has formed a second cluster keeps `host=127.0.0.1` in `machine.properties` | Untried |
 | docs/security.md does not replace the template's credentials, and under another supervisor nothing updates `client.json` | Fixed in the manual's steps, which were not run |
-| A signal during the first start leaves `cds/work.PID`, and no later start retries, because `create_caches` writes its stamp first | Untried |
+| A signal during the first start leaves `cds/work.PID`, and no later start retries, because `create_caches` writes its stamp first | Fixed: [process-launch](process-launch.md) |
 | `cluster stop` misses a coordinator once `cluster.properties` names another host for it, and extra workers once `workers` is deleted from `machine.properties` | Untried |
 | A machine that starts once without its data disk keeps a lost-disk record, so its older shards are refused | Fixed: [shards-need-evidence](shards-need-evidence.md) |
 | `cluster remove A B` that fails at B cannot be repeated, because A gives `NOT_FOUND` | Fixed: [repeated-removal](bugs/repeated-removal.md) |

@@ -95,3 +95,16 @@ Another graph at 65e57d17, at a load average of 30 on 32 cores, three alternatin
 | With the cache | 4.76 (4.29-5.78) | 2.68 (2.45-2.78) |
 
 The cache now also has the Parquet classes, which every Python call loads. Parquet took 0.5 s longer than text before, and no longer than text afterwards, in separate series.
+
+## The credentials (d3bc0f14)
+
+80,000 edges on 4 cores of a busy Xeon: 0.3 s until `main`, 0.4 s until the job starts, 0.25 s each for import and iteration, and 0.1 s after them.
+The largest single item was the JDK's table for P-256, 0.11 s before the first key. Bouncy Castle now issues the certificates, and BoringSSL never needed that table.
+
+| Alternating runs | JDK, s | Bouncy Castle, s |
+|---|---|---|
+| 9 | 1.23 (1.12-1.37) | 1.13 (1.06-1.28) |
+| 11, under more load | 1.36 (1.05-1.94) | 1.27 (1.05-3.14) |
+
+Without the cache, as the first command runs, it took 1.9 to 2.1 s. The target of 1 s is still missed. Skipping the cache's checksum, huge pages or SLF4J's search for a provider gained nothing, nor did three times the C1 thresholds.
+The JVM loads all 12,000 classes of the cache before `main`, and this job initializes 5,200. A third cache for small graph jobs was not built.

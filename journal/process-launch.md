@@ -138,4 +138,12 @@ Now it runs without the cache, and a process of the lowest priority trains it on
 PageRank on 80,000 edges, one run each at a load average of 37 on 32 cores: 2.7 s for the first command, 2.4 s during the training, and 1.6 s with the cache.
 
 Training beside the job would take its cores. A cache in the archive would need the user's exact JDK build.
-The cost is a process that outlives the command. If it is killed, as when a container ends, the installation has no cache until its next build.
+The cost is a process that outlives the command.
+
+## The first `cluster start`
+
+It waited about a minute for its caches. It now leaves them to the same background process, and `bin/record-jvm-caches` records them ahead for a deployment.
+A first start of five nodes on 4 busy cores took 9 s. Those nodes run without the caches until they restart.
+
+The stamp is now written last, under a lock, so the next command repeats a recording that was killed.
+The launcher also chose its caches before it rebuilt a checkout. `--local` then named an options file that the same command had deleted.
