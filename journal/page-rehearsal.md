@@ -86,3 +86,13 @@ The changes after the night of 256 s concern tails, recovery and fan-out, and lo
 1. Does the night still verify, and are the tails of the build and of the result's blocks gone, before 250 machines are spent on it?
 2. W2 has never been measured on separate machines against a barrier that is as fast as it can be. What is PageRank's barrier over partial mode, under `rotating`?
 3. With machines really destroyed, do workers with a notice now leave in time, and what do the losses cost?
+
+One plan at 8a872052, with seed 21, on 33 machines of 4 cores (EPYC family 25), for 51 core-hours. Ranks and labels verified; the means were not checked.
+
+1. **It verifies, in 207 s against 214:** PageRank 78 s and k-means 129 s. The result's blocks took 1 s after the last exchange. The build's tail remains:
+   the second copies of the two slowed machines ended 4 s after the last build. Packing cut a machine's copies from 1.5 to 1.07 GB, and gained no time.
+   The listing took 5 s, because it checksums both copies of every file.
+2. **2.2 times**, as the ratio of the medians. The iterations alternated on warm JVMs, and took 84.5, 76.1 and 65.7 s with a barrier, and 34.2, 47.5 and 32.3 s without.
+   In the slow one, the hosts withheld up to 40% of several machines' CPU, and it needed 18 rounds instead of 14.
+3. **Yes, after 20 s.** Three workers got a notice 22 s into the night. Those machines and a fourth were destroyed at 53 s, and two empty ones joined at 134 and 182 s.
+   That night took 229 s on warm JVMs, or 1.11 times the first. Each stage needed one attempt.

@@ -106,3 +106,11 @@ The compute threads' CPU time would fill all cores for 36 s of PageRank and 64 s
 | 17 | k-means, until its first map | Listing takes 2.7 s, a slowed reader 3.4 s more, and seeding 9 s at 16% computing. |
 | 35 | The ends of k-means' rounds, from the median machine's last map | A late round takes 2.8 s, and half of the machines have mapped after 1.5 s. Bounds are renewed meanwhile, so this overlaps the next row. |
 | 64 | Maps | 252 core-seconds against the limit's 82. A third of the renewal of bounds is wasted. |
+
+## Third run
+
+The [third rehearsal](page-rehearsal.md#third-rehearsal) verified, but 32 machines never had the two long tails, nor an export that sends the centroids to 250 machines.
+
+1. Does the final code still meet 300 s at full size, and in every one of three first nights on new JVMs? The 256 s were one run.
+2. Which of the gaps above are gone?
+3. What does preemption cost now?
