@@ -61,6 +61,14 @@ A first job on a one-core worker spent 2.5 s in its tasks, 2.2 s in C2 and 0.7 s
 | No unrolling, peeling or profiled predicates, and 8 rounds of loop optimization | 1.45; 1.3 with the first | No. These options are global, and were not timed on k-means. |
 | C1 alone | | No. Tasks take 3.5 s in every job. |
 
+With two workers of eight threads, as in `peer`, a first job iterated for 2.7 s and a fourth for 1.3 s. So `pagerank --local` now runs eight small jobs on one thread while its cluster starts, if it has eight cores.
+With 30 million edges and eight threads on four cores, none of them idle, six alternating runs iterated for 1.79 s (1.61-1.94) against 2.32 s (2.16-2.59).
+The command took 5.92 s (5.36-6.50) against 6.18 s (5.61-6.86), and was faster in five pairs. It was not timed on 16 idle cores. These ranks were certified, but not compared with the reference.
+
+## Together
+
+An eighth of `page-32` without stragglers, on new JVMs, iterated for 15.4 s (14.5-16.2) at 689ce4a3 against 17.6 s (15.9-19.9) at 34266fcb. All six alternating runs took 12 rounds and verified.
+
 ## What failed
 
 | Attempt | Result |

@@ -22,6 +22,7 @@ import io.stagger.cli.launcher.EarlyClusterStart;
 import io.stagger.cli.launcher.ShutdownHook;
 import io.stagger.cli.launcher.SystemCalls;
 import io.stagger.cli.warmup.KernelWarmUp;
+import io.stagger.cli.warmup.SweepWarmUp;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executors;
@@ -88,6 +89,8 @@ public final class Main {
     if (hostsCluster) {
       if (List.of("kmeans", "assign").contains(arguments[0])) {
         ClassPreloading.startTask(Executors.callable(KernelWarmUp::runKMeans));
+      } else if (arguments[0].equals("pagerank") && SweepWarmUp.isUseful()) {
+        ClassPreloading.startTask(SweepWarmUp::runJobs);
       }
       ClassPreloading.preloadCommand();
       ClassPreloading.preloadCluster();

@@ -4,11 +4,13 @@ import io.stagger.algorithms.graph.PageRank;
 import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.cli.console.ExitCodes;
+import io.stagger.cli.warmup.GeneratedUnits;
 import io.stagger.generator.graph.GraphShape;
 import io.stagger.worker.fixedpoint.unit.Outbox;
 import io.stagger.worker.fixedpoint.unit.SourceIndex;
 import io.stagger.worker.fixedpoint.unit.Unit;
 import io.stagger.worker.fixedpoint.unit.UnitJob;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,7 +112,7 @@ public final class SweepRooflineCommand implements Callable<Integer> {
     List<Unit> units = new ArrayList<>();
     long byteCount = 0;
     for (int index = thread * UNITS_PER_THREAD; units.size() < UNITS_PER_THREAD; index++) {
-      MemorySegment block = graph.encodeUnit(index);
+      MemorySegment block = graph.encodeUnit(index, Arena.ofAuto());
       units.add(job.openUnit(index, block, Map.of()));
       byteCount += block.byteSize() + (long) BYTES_PER_VERTEX * units.getLast().getVertexCount();
     }

@@ -1,4 +1,4 @@
-package io.stagger.benchmarks.sweep;
+package io.stagger.cli.warmup;
 
 import io.stagger.api.graph.VertexIds;
 import io.stagger.generator.graph.GraphGenerator;
@@ -8,18 +8,18 @@ import io.stagger.worker.dataset.StoredGraphMetadata;
 import io.stagger.worker.dataset.UnitEdges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
 import java.util.stream.LongStream;
 
 /** Cuts a generated graph into units of about equal edge counts, without an import. */
-final class GeneratedUnits {
+public final class GeneratedUnits {
   private final GraphGenerator generator;
   private final long unitEdgeCount;
   private final StoredGraphMetadata metadata;
 
   /** {@code shape} must have its edges in the order of their sources. */
-  GeneratedUnits(GraphShape shape, int unitCount, long unitEdgeCount, long seed) {
+  public GeneratedUnits(GraphShape shape, int unitCount, long unitEdgeCount, long seed) {
     this.unitEdgeCount = unitEdgeCount;
     long edgeCount = unitCount * unitEdgeCount;
     generator = new GraphGenerator(shape, edgeCount, seed);
@@ -32,12 +32,12 @@ final class GeneratedUnits {
     metadata = new StoredGraphMetadata(firstVertices, edgeCount, false, false, false);
   }
 
-  StoredGraphMetadata getMetadata() {
+  public StoredGraphMetadata getMetadata() {
     return metadata;
   }
 
   /** Omits the few edges whose source is in the previous unit, or whose target is in none. */
-  MemorySegment encodeUnit(int index) {
+  public MemorySegment encodeUnit(int index, SegmentAllocator allocator) {
     long first = metadata.firstVertices()[index];
     IntArrayList sources = new IntArrayList();
     LongArrayList targets = new LongArrayList();
@@ -59,6 +59,6 @@ final class GeneratedUnits {
             sources.elements(),
             targets.elements(),
             null),
-        Arena.ofAuto());
+        allocator);
   }
 }
