@@ -29,7 +29,7 @@ def wait_until(condition):
 @contextmanager
 def lock_free_ports():
     """Keep parallel test processes from choosing a port that one has chosen but not yet bound."""
-    with open(__file__) as file:
+    with Path(__file__).open() as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         yield
 
