@@ -17,12 +17,16 @@ Each entry records one design decision: the problem, the options with their numb
 - [Fewer rounds, and what broke at 250 workers](fixed-point-pacing.md)
 - [Reassignment in fixed-point jobs](fixed-point-reassignment.md)
 - [The cost of a fixed-point step](fixed-point-step-cost.md)
+- [The start and the end of an iteration, and its first job](fixed-point-start.md)
+- [A PageRank with a high damping, while workers are replaced](high-damping-under-churn.md)
+- [A small graph on many workers](many-workers-small-graph.md)
 - [What a PageRank round computes](pagerank-sweeps.md)
 - [A unit's tasks, and what they send](unit-sweeps.md)
 - [The cost of a unit's data path](unit-data-path.md)
 
 ## Graph import
 
+- [Cache misses and compilation in a graph import](import-cache-misses.md)
 - [Importing sorted, dense ids without copies](import-dense-ids.md)
 - [Keeping an import's bytes where they are](import-locality.md)
 - [Importing hashed ids with fewer bytes](graph-import-bytes.md)
@@ -46,6 +50,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The end of an exact round](exact-round-tails.md)
 - [Work for the wait between two exact rounds](exact-round-idle-work.md)
 - [Cosine k-means](kmeans-cosine.md)
+- [The index on a round's critical path](kmeans-index.md)
 - [k-means in int8](kmeans-int8.md)
 - [The k-means kernel without oneDNN](kmeans-java-kernel.md)
 - [The k-means kernel](kmeans-kernel.md)
