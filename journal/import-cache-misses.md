@@ -51,12 +51,14 @@ The new code includes other changes of the same day. `graph` itself has not run 
 
 **G1.** Three workers of 512 MiB imported and ranked 100 million edges in crawl order and with hashed ids, and 97 million with URLs, all verified: at least 64.7 million a GiB.
 
-**C2** is not shown. One of 16 one-core workers was killed at about 85% of the previous import's time, with 100 million hashed edges. The ideal is 1.06.
+**C2** is not established on separate cores, where the ideal is 1.06. One of 16 one-core workers was killed in an import of 100 million hashed edges:
+at about 85% of the previous import's time, or in the last row once `build` had begun.
 
 | Cores | Import seconds without and with the death | Ratios |
 |---|---|---|
 | 16, shared with other work; not verified | 6.4 and 6.7; 5.5 and 7.9; 6.1 and 7.2 | 1.04, 1.44, 1.19 |
 | 4, where a death costs no capacity; compared with a verified result | 11.0 and 17.3; 15.7 and 16.5; 13.9 and 13.4 | 1.57, 1.05, 0.97 |
+| The same, with one worker fewer after each pair | 12.2 and 11.6; 10.2 and 11.1; 10.9 and 11.2 | 0.95, 1.09, 1.03 |
 
 The second death of each row was the scheduler's. Imports without a death differed by as much as these ratios.
 
