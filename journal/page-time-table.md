@@ -111,6 +111,6 @@ The compute threads' CPU time would fill all cores for 36 s of PageRank and 64 s
 
 The [third rehearsal](page-rehearsal.md#third-rehearsal) verified, but 32 machines never had the two long tails, nor an export that sends the centroids to 250 machines.
 
-1. Does the final code still meet 300 s at full size, and in every one of three first nights on new JVMs? The 256 s were one run.
+1. Does the final code still meet 300 s at full size, also when repeated on new JVMs? The 256 s were one run.
 2. Which of the gaps above are gone?
-3. What does preemption cost now?
+3. What does preemption cost on new JVMs? The ratio of 1.17 compared a warm night with a first one.
