@@ -41,6 +41,12 @@ In both, compute threads used a third more CPU time, so a long job may lose. Wit
 125 workers on 4 cores have the density of 1,000 on 32. With an eighth of the input, PageRank took 37 + 178 s before these options and 36 + 102 s with them,
 and k-means 10 + 217 and 8 + 126 s. Such workers run at nice 19, so any other load starves them: 500 workers on the busy machine reached round 14 in three minutes.
 
+## 1,000 workers
+
+The first run was refused: the import's scheduler encoded the same results and locations once for each worker, which filled its heap of 63 MiB. An update of 4 KiB or more
+is now one shared buffer. The import then took 115 s. That run was stopped early in the iteration, so neither job is verified at this size.
+The leader declared the first scheduler down for its missing heartbeats, as it had among 500 workers, and a successor finished.
+
 ## Messages
 
 A worker sends 63 frames a round among 32, where 9d369297 sent 14. None of these changes was kept, since each alters the timing of a protocol for a gain within the noise.

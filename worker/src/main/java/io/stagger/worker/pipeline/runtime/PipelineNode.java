@@ -26,6 +26,7 @@ import io.stagger.worker.stage.StageControl;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -324,7 +325,7 @@ public final class PipelineNode implements FailureDetector.Listener {
             services.control,
             host,
             chain,
-            this::sendMessage),
+            this::multicastMessage),
         collectsInventories);
   }
 
@@ -450,11 +451,13 @@ public final class PipelineNode implements FailureDetector.Listener {
     }
   }
 
-  /** The payload of a message may be larger than its header. */
   private void sendMessage(int slot, PipelineMessage.Builder message) {
-    channel.send(
-        slot,
-        Empty.getDefaultInstance(),
-        ByteBuffer.wrap(message.setTerm(term).build().toByteArray()));
+    multicastMessage(List.of(slot), message);
+  }
+
+  /** The payload of a message may be larger than its header. */
+  private void multicastMessage(List<Integer> slots, PipelineMessage.Builder message) {
+    byte[] payload = message.setTerm(term).build().toByteArray();
+    slots.forEach(slot -> channel.send(slot, Empty.getDefaultInstance(), ByteBuffer.wrap(payload)));
   }
 }

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * restores the invariant.
  */
 final class Scheduler {
-  /** The services of the scheduler's worker. {@code sender} takes a slot and a message. */
+  /** The services of the scheduler's worker. {@code sender} takes slots and a message. */
   record Services(
       EventLoop loop,
       Topology topology,
@@ -52,7 +52,7 @@ final class Scheduler {
       StageControl control,
       PipelineHost host,
       StepChain chain,
-      BiConsumer<Integer, PipelineMessage.Builder> sender) {}
+      BiConsumer<List<Integer>, PipelineMessage.Builder> sender) {}
 
   /** A restarted worker returns within this time. A new attempt then lists the input again. */
   private static final Duration READER_TIMEOUT = Duration.ofSeconds(3);
@@ -163,7 +163,7 @@ final class Scheduler {
     queue.hasInventory = !collectsInventory;
     if (collectsInventory) {
       services.sender.accept(
-          slot, PipelineMessage.newBuilder().setAnnouncement(chain.getResultCount()));
+          List.of(slot), PipelineMessage.newBuilder().setAnnouncement(chain.getResultCount()));
     }
   }
 
@@ -275,7 +275,7 @@ final class Scheduler {
       reviewTasks();
     }
     assignTasks();
-    queues.values().forEach(orderSender::sendOrders);
+    orderSender.sendOrders(queues.values());
     if (lineage.getNeededTasks(lineage.getPhaseCount() - 1).isEmpty()) {
       endPhase();
     } else if (!isBalanceScheduled) {
