@@ -43,8 +43,8 @@ and k-means 10 + 217 and 8 + 126 s. Such workers run at nice 19, so any other lo
 
 ## 1,000 workers
 
-The first run was refused: the import's scheduler encoded the same results and locations once for each worker, which filled its heap of 63 MiB. An update of 4 KiB or more
-is now one shared buffer. The import then took 115 s. That run was stopped early in the iteration, so neither job is verified at this size.
+Two runs on the idle machine, with 10 million edges. The cluster started in 34 s. At 6d09f71c, PageRank was refused after 54 s: the import's scheduler encoded the same results and locations once for each worker, which filled its heap of 63 MiB. An update of 4 KiB or more
+is now one shared buffer (949c73a0). The import then took 115 s, with 29 GiB still available. That run was stopped 40 s into the iteration, and k-means did not start, so neither job is verified at this size.
 The leader declared the first scheduler down for its missing heartbeats, as it had among 500 workers, and a successor finished.
 
 ## Messages
