@@ -114,3 +114,38 @@ The [third rehearsal](page-rehearsal.md#third-rehearsal) verified, but 32 machin
 1. Does the final code still meet 300 s at full size, also when repeated on new JVMs? The 256 s were one run.
 2. Which of the gaps above are gone?
 3. What does preemption cost on new JVMs? The ratio of 1.17 compared a warm night with a first one.
+
+### 505 s, on processors without VNNI
+
+6e4144a0 with seed 31, on new JVMs after 60 idle seconds. Ranks, labels and means verified. PageRank took 146 s, and k-means 359 s.
+**Every machine had only AVX2** (EPYC family 25, model 1), where the earlier runs had VNNI. The processors cannot be chosen. A night then took twice as long as planned, so I stopped the repeat before its first job.
+
+| Phase | Half, s | 90% | Last | Computing | Sending | Disk | Waiting | For what | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Graph: list | 3.5 | 3.5 | 3.6 | 10 | 4 | 10 | 75 | message 73 | 18 waiting, 4 withheld (last), 3 slowed |
+| Parse | 11.9 | 13.0 | 18.4 | 74 | 5 | 0 | 18 | others 12, message 5 | 5 longer tasks, 5 more tasks (last), 4 slowed, 4 withheld, 4 waiting, 3 slower processor |
+| Collect | 20.9 | 21.9 | 28.3 | 49 | 5 | 0 | 43 | others 20, transfer 9, message 9 | 10 more tasks, 6 withheld, 3 longer tasks, 3 slowed (last), 2 waiting, 1 slower processor |
+| Index | 32.6 | 32.8 | 33.0 | 23 | 16 | 1 | 58 | in-task 13, transfer 32, message 7 | 12 waiting (last), 6 longer tasks, 3 slower processor, 2 slowed, 2 withheld |
+| Resolve | 35.6 | 36.1 | 37.6 | 33 | 8 | 1 | 56 | others 11, in-task 25, transfer 17 | 8 longer tasks (last), 6 waiting, 4 slower processor, 4 withheld, 2 more tasks, 1 slowed |
+| Build and copy | 46.5 | 49.7 | 73.5 | 34 | 32 | 5 | 24 | others 9, in-task 7, transfer 6 | 8 waiting, 6 withheld, 4 longer tasks, 3 more tasks, 3 slowed (last), 1 slower processor |
+| Open the units | 80.9 | 82.3 | 94.3 | 26 | 13 | 1 | 57 | message 49 | 9 withheld (last), 9 waiting, 4 unresponsive, 3 slowed |
+| Sweep | 130.1 | 130.3 | 131.6 | 60 | 24 | 0 | 11 | in-task 7 | 23 waiting, 1 slowed (last), 1 withheld |
+| Send totals | 131.0 | 132.3 | 134.3 | 35 | 36 | 1 | 20 | others 13, in-task 7 | 17 waiting (last), 2 longer tasks, 2 slowed, 2 slower processor, 1 withheld, 1 unresponsive |
+| Export | 143.1 | 143.7 | 144.8 | 38 | 14 | 8 | 37 | others 8, transfer 7, message 22 | 23 waiting, 1 slowed (last) |
+| Points: read | 4.4 | 4.6 | 10.0 | 33 | 23 | 4 | 38 | others 8, transfer 9, message 15 | 11 longer tasks, 9 withheld, 3 slowed (last), 2 slower processor |
+| Seed | 25.3 | 25.3 | 26.1 | 22 | 9 | 2 | 63 | in-task 10, transfer 9, message 41 | 8 withheld, 8 waiting, 6 longer tasks (last), 2 slower processor, 1 slowed |
+| Round 1 | 67.0 | 68.9 | 73.0 | 82 | 4 | 0 | 10 |  | 21 waiting, 3 slowed (last), 1 withheld |
+| Rounds 2 to 20 | 348.2 | 348.5 | 349.3 | 79 | 6 | 0 | 12 |  | 18 waiting, 3 slowed (last), 3 withheld, 1 slower processor |
+| Export | 358.7 | 358.7 | 358.7 | 2 | 5 | 7 | 85 | others 8, message 72 | 17 waiting (last), 4 longer tasks, 2 slower processor, 1 slowed, 1 withheld |
+
+| Earlier gap | Then | Now |
+|---|--:|---|
+| The result's blocks | 11 s | **Gone.** The export began at 139.6 s, right after the certificate. All blocks of a worker had gone to one replica. |
+| Opening the units | 11 s | **4 s** for the median worker, which no longer waits for the last one |
+| k-means' export | 7 s | **1.5 s**, since workers write the centroids from memory |
+| The tail of the build | 23 s | **27 s.** One machine was slowed throughout, and its tasks took five times as long. Two others ended 20 s late while they waited for transfers. |
+| Until the first map of a round | 17 s | **26 s**: a slowed reader took 5 s, and seeding 16 s. Halving its bytes did not show. |
+| k-means' compute threads, core-seconds of a machine | 256 | **984** |
+
+**So the processor decides whether the night meets its target.** k-means' compute threads alone would fill all cores for 247 s. On 32 machines with VNNI, the same share needed 343 core-seconds
+at 8a872052 and 337 at c7c2d788. On one machine without VNNI, `page-32` took no longer at d3bc0f14 than at 34266fcb. So the code is unlikely to be the cause, but no run at full size separates the two. The final code has not run at full size with VNNI.
