@@ -149,3 +149,12 @@ The [third rehearsal](page-rehearsal.md#third-rehearsal) verified, but 32 machin
 
 **So the processor decides whether the night meets its target.** k-means' compute threads alone would fill all cores for 247 s. On 32 machines with VNNI, the same share needed 343 core-seconds
 at 8a872052 and 337 at c7c2d788. On one machine without VNNI, `page-32` took no longer at d3bc0f14 than at 34266fcb. So the code is unlikely to be the cause, but no run at full size separates the two. The final code has not run at full size with VNNI.
+
+### Under preemption: 631 s
+
+949c73a0 on the same machines, with the same input, on new JVMs after 60 idle seconds. It differs from 6e4144a0 in one message of the import. 40 machines were preempted.
+Ranks and labels verified, and k-means' inertia and last shift equal the first night's in every digit. The means were not checked again. The cluster cost 649 core-hours.
+
+That is **1.25 times** the first night, but only because k-means was long: it took 376 s against 359, and PageRank 254 s against 146. The iteration took 167 s against 62, in one attempt,
+with 7 global rounds instead of 1, and sent 2.1 TB instead of 0.7. Every loss still exchanges all totals, and backups are now more frequent after losses. I did not separate the two.
+**With VNNI, this PageRank would put the ratio above 1.3.** At a89603fe, preemption had raised the iteration only from 65 to 105 s, on warm JVMs and with another timetable.
