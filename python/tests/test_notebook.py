@@ -120,11 +120,15 @@ def test_paths_run_without_a_cluster_and_show_progress(tmp_path, monkeypatch, ca
 @pytest.mark.parametrize(
     ("edges", "options", "message"),
     [
-        (pd.DataFrame({"a": [1], "b": [2], "c": [3]}), {}, "pass columns="),
-        (pd.DataFrame({"a": [1, None], "b": [2, 3]}), {}, "'a' has missing values"),
+        (
+            pd.DataFrame({"a": [1], "b": [2], "c": [3]}),
+            {},
+            "expected 2 columns.*columns=.*indexes from 0",
+        ),
+        (pd.DataFrame({"a": [1, None], "b": [2, 3]}), {}, "row index 1, column 'a' is null"),
         (pd.DataFrame({"a": [1, "x"], "b": [2, 3]}), {}, "'a' has mixed types"),
         (pd.DataFrame({"a": ["1"], "b": [1]}), {}, "different types"),
-        (EDGES, {"teleport": {9: 1}}, "id 9, which is no vertex"),
+        (EDGES, {"teleport": {9: 1}}, "id '9' of the teleport input is not in the graph"),
         (EDGES, {"damping": 2}, "damping"),
         (EDGES, {"dumping": 0.5}, "--dumping.*in Python: dumping="),
         (EDGES, {"top": 0}, "top must be at least 1"),
@@ -176,11 +180,11 @@ def test_kmeans_of_a_vector_column_keeps_the_row_order(create_table):
 @pytest.mark.parametrize(
     ("data", "options", "message"),
     [
-        ({"url": ["a"], "x": [1.0]}, {}, "'url' has the type .*string"),
-        ({"x": [1], "vector": [[1.0]]}, {}, "'vector' has the type list"),
-        ({"vector": [[1.0], [2.0, 3.0]]}, {}, r"lengths \[1, 2\]"),
-        ({"vector": [[1.0], None]}, {}, "missing values"),
-        ({"vector": [[1.0, None]]}, {}, "missing values"),
+        ({"url": ["a"], "x": [1.0]}, {}, "'url' has type STRING"),
+        ({"x": [1], "vector": [[1.0]]}, {}, "'x' does not look like a coordinate.*beside a list"),
+        ({"vector": [[1.0], [2.0, 3.0]]}, {}, "length 2, but must be of length 1"),
+        ({"vector": [[1.0], None]}, {}, "row index 1, column 'vector' is null"),
+        ({"vector": [[1.0, None]]}, {}, "row index 0, column 'vector' is null"),
         ({"x": [1.0]}, {"id_column": "url"}, "one column 'url'"),
         ({"x": [1.0]}, {"id_column": "x"}, "no column of coordinates"),
     ],

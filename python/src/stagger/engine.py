@@ -7,12 +7,18 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Mapping
+import uuid
+from collections.abc import Mapping, Sequence
+from functools import partial
 from pathlib import Path
 
+from stagger.connection import LOG, LeaderConnection
 from stagger.errors import StaggerError
 from stagger.jobs import OptionValue, encode_options
+from stagger.locations import Location
+from stagger.status import JobStatus
 
+CANCEL_TIMEOUT_SECONDS = 8
 # The JVM prints this until the installation has its cache, and has no option to omit it.
 INCUBATOR_WARNING = "WARNING: Using incubator modules"
 
@@ -31,14 +37,51 @@ def find_launch_script() -> Path:
     )
 
 
-def run_command(name: str, options: Mapping[str, OptionValue], *, shows_progress: bool) -> None:
-    """Run `stagger NAME`. Raises its error, and ends it if the caller is interrupted."""
+def run_command(
+    name: str,
+    options: Mapping[str, OptionValue],
+    cluster: Location | None,
+    *,
+    shows_progress: bool,
+) -> None:
+    """Run the job `stagger NAME` on `cluster`, or else on this machine, and raise its error.
+
+    An interrupt cancels the job, unless the caller has an `idempotency_key` to attach to it again.
+    """
+    values = encode_options(options)
+    private_key = None
+    if cluster is not None:
+        values["cluster"] = os.fspath(cluster)
+        if "idempotency_key" not in values:
+            private_key = values["idempotency_key"] = str(uuid.uuid4())
+    arguments = [f"--{key.replace('_', '-')}={value}" for key, value in values.items()]
     # The launch script recognizes --local only without a value.
-    arguments = [
-        f"--{key}" if key == "local" else f"--{key}={value}"
-        for key, value in encode_options(options).items()
-    ]
-    command = ["bash", os.fspath(find_launch_script()), name, "--json", *arguments]
+    arguments += ["--local"] if cluster is None else []
+    try:
+        _run_process([name, "--json", *arguments], shows_progress=shows_progress)
+    except KeyboardInterrupt:
+        if cluster is not None:
+            _report_interrupt(Path(cluster), values["idempotency_key"], cancels=bool(private_key))
+        raise
+
+
+def _report_interrupt(cluster: Path, key: str, *, cancels: bool) -> None:
+    """Log the job that has `key`, after its cancellation if `cancels`."""
+    try:
+        send = partial(
+            LeaderConnection(cluster).send_request, timeout_seconds=CANCEL_TIMEOUT_SECONDS
+        )
+        for job in map(JobStatus.model_validate, send("GET", "/v1/jobs")):
+            if job.idempotency_key == key and not job.has_ended:
+                if cancels:
+                    send("POST", f"/v1/jobs/{job.id}/cancel")
+                LOG.warning("Job %s %s", job.id, "was cancelled" if cancels else "continues")
+    except StaggerError as error:
+        LOG.warning("The job with the idempotency key %r may continue: %s", key, error)
+
+
+def _run_process(arguments: Sequence[str], *, shows_progress: bool) -> None:
+    command = ["bash", os.fspath(find_launch_script()), *arguments]
     log_lines = []
     with (
         tempfile.TemporaryFile() as result_file,
@@ -60,6 +103,8 @@ def run_command(name: str, options: Mapping[str, OptionValue], *, shows_progress
             process.wait()
         finally:
             process.terminate()
+            # A command that still runs could submit its job after the cancellation.
+            process.communicate()
         result_file.seek(0)
         result = result_file.read()
     if process.returncode == 0:

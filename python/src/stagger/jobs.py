@@ -1,6 +1,7 @@
 """Descriptions of jobs to submit."""
 
-from collections.abc import Mapping, Sequence
+import os
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field, replace
 from typing import Any, Literal
 
@@ -12,7 +13,7 @@ from stagger.locations import S3_SCHEME, Location, resolve_input_location, resol
 from stagger.outputs import GENERATION_FILE, Output, OutputVersion, find_whole_output
 from stagger.storage import is_file
 
-OptionValue = str | int | float | bool | None
+OptionValue = str | int | float | bool | os.PathLike[str] | None
 
 # Reads a table of an output, whose ids may look like a header, a comment or a missing value.
 RESULT_TABLE_OPTIONS: Mapping[str, OptionValue] = {
@@ -243,10 +244,20 @@ def strip_final_slashes(request: JobRequest) -> JobRequest:
 
 def encode_options(options: Mapping[str, OptionValue]) -> dict[str, str]:
     return {
-        name: str(value).lower() if isinstance(value, bool) else str(value)
-        for name, value in options.items()
-        if value is not None
+        name: _encode_option(name, value) for name, value in options.items() if value is not None
     }
+
+
+def _encode_option(name: str, value: object) -> str:
+    if isinstance(value, str | os.PathLike):
+        return str(os.fspath(value))
+    if isinstance(value, Iterable) and getattr(value, "ndim", None) != 0:
+        raise StaggerError(
+            "INVALID_INPUT",
+            f"{name} must be a string, a path, a number or a boolean, but has the type "
+            f"{type(value).__name__}",
+        )
+    return str(value).lower() if isinstance(value, bool | np.bool_) else str(value)
 
 
 def _encode_input(source: Input | Location | None) -> dict[str, Any] | None:

@@ -1,33 +1,65 @@
-"""Jobs as function calls, on data in memory or in files, with or without a cluster."""
+"""Jobs as function calls, on data in memory or in files, with or without a cluster.
+
+A table reaches the engine as Parquet with its names and types, so the rules of files apply to it.
+"""
 
 import os
 import tempfile
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
 import numpy.typing as npt
+import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from stagger.engine import run_command
 from stagger.errors import StaggerError
 from stagger.jobs import OptionValue
-from stagger.locations import S3_SCHEME, Location
-from stagger.outputs import Output
+from stagger.locations import Location
+from stagger.outputs import concatenate_parts, convert_parquet_table
 from stagger.status import JobStatus
 from stagger.tables import (
-    IdCodec,
     convert_column,
     convert_like,
+    convert_table,
     is_table,
+    list_labels,
+    open_table,
+    parse_labels,
     select_columns,
-    split_point_table,
-    unify_id_types,
+    translate_conversion_errors,
 )
+from stagger.vertex_ids import (
+    IdCodec,
+    IdTable,
+    create_id_table,
+    has_fractional_ids,
+    list_selected_names,
+)
+from stagger.workspace import Workspace, is_path, is_path_list
+
+# The command's options for what a call replaces with its first argument and its return value.
+CLIENT_KEYWORDS = (
+    "dataset",
+    "detach",
+    "distances",
+    "help",
+    "input",
+    "json",
+    "output",
+    "output_format",
+    "output_on_workers",
+    "overwrite",
+)
+TEXT_KEYWORDS = ("adjacency_list", "column_names", "delimiter", "header")
+FILE_KEYWORDS = ("file_count", "file_order")
+# Other files of a job inherit these.
+DIALECT_KEYWORDS = ("comments", "quotes")
 
 
 @dataclass(frozen=True)
@@ -46,12 +78,13 @@ class KMeansResult:
 def pagerank(
     edges: Any,
     *,
-    columns: Sequence[Any] | None = None,
+    columns: str | Sequence[Any] | None = None,
     weighted: bool = False,
     damping: float = 0.85,
     tolerance: float = 1e-6,
-    teleport: Mapping[Any, float] | None = None,
-    vertices: Iterable[Any] | None = None,
+    teleport: Any = None,
+    vertices: Any = None,
+    warm_start: Any = None,
     top: int | None = None,
     cluster: Location | None = None,
     progress: bool = True,
@@ -59,48 +92,54 @@ def pagerank(
 ) -> Any:
     """Return a table with the columns `id` and `rank`, highest rank first.
 
-    `edges` is a pandas, Polars or Arrow table, which gives a result of its kind, or an array of
-    pairs, a path or a list of paths. `vertices` adds ids that no edge names. `top` limits the
-    number of rows. `options` are those of `stagger pagerank`, such as undirected=True. Without
-    `cluster` or STAGGER_CLUSTER, the job runs on this machine.
+    `edges` is a pandas, Polars or Arrow table, which gives a result of its kind, or pairs, a path
+    or a list of paths. `vertices` adds ids that no edge names. `teleport` and `warm_start` map ids
+    to numbers. Each of these three may also be a table or a path. `top` limits the number of rows.
+    `options` are those of `stagger pagerank`, such as undirected=True. Without `cluster` or
+    STAGGER_CLUSTER, the job runs on this machine.
     """
     if top is not None and top < 1:
         raise StaggerError("INVALID_INPUT", f"top must be at least 1, but is {top}")
-    teleport = None if teleport is None else dict(teleport)
-    side_ids = {
-        name: convert_column(ids, name)
-        for name, ids in [("vertices", vertices), ("teleport", teleport)]
-        if ids is not None
+    side_inputs = {"vertices": vertices, "teleport": teleport, "warm_start": warm_start}
+    side_inputs = {name: value for name, value in side_inputs.items() if value is not None}
+    paths = {name: value for name, value in side_inputs.items() if is_path(value)}
+    tables = {
+        name: _convert_side_input(name, value)
+        for name, value in side_inputs.items()
+        if name not in paths
     }
+    _check_keywords(options, edges, has_side_files=bool(paths), has_side_tables=bool(tables))
+    cluster = _resolve_cluster(cluster, options)
     options |= {"weighted": weighted or None, "damping": damping, "tolerance": tolerance}
-    with tempfile.TemporaryDirectory(prefix="stagger-") as directory_name:
-        directory = Path(directory_name)
+    with _create_workspace(options | paths, cluster) as workspace:
         codec = None
-        if (location := _link_paths(edges, directory)) is not None:
-            options |= {"input": location, "columns": _join_names(columns)}
+        if is_path(edges) or is_path_list(edges):
+            workspace.add_input_paths(edges)
+            workspace.options["columns"] = _join_names(columns)
         else:
-            source, target, *weights = select_columns(edges, columns, 3 if weighted else 2)
-            source, target, *ids = unify_id_types([source, target, *side_ids.values()])
-            codec = IdCodec([source, target, *ids])
-            side_ids = dict(zip(side_ids, map(codec.encode_ids, ids), strict=True))
-            if "teleport" in side_ids:
-                _check_teleport_ids(ids[-1], [source, target, *ids[:-1]])
-            data = [codec.encode_ids(source), codec.encode_ids(target), *weights]
-            names = ["source", "target", "weight"][: len(data)]
-            options["input"] = _write_table(directory / "edges.parquet", data, names)
-            options["columns"] = ",".join(names)
-        if "vertices" in side_ids:
-            file = directory / "vertices.parquet"
-            options["vertices"] = _write_table(file, [side_ids["vertices"]], ["id"])
-        if teleport is not None:
-            data = [side_ids["teleport"], np.fromiter(teleport.values(), np.float64)]
-            file = directory / "teleport.parquet"
-            options["teleport"] = _write_table(file, data, ["id", "weight"])
-        options["output_format"] = "parquet"
-        _run_job("pagerank", directory, options, cluster, shows_progress=progress)
-        table = _read_sorted_ranks(directory / "output/ranks", top)
-    ids = codec.decode_ids(table["id"]) if codec else table["id"]
-    return convert_like(pa.table({"id": ids, "rank": table["value"]}), edges)
+            table = open_table(edges, "edges")
+            labels = None if columns is None else parse_labels(table, columns)
+            table = convert_table(table, "edges", labels)
+            if labels is None and weighted and has_fractional_ids(table):
+                labels = _resolve_weighted_columns(table, cluster)
+                table = table.select(labels)
+            if labels is None:
+                tables["input"] = create_id_table(table, has_value=weighted)
+            else:
+                tables["input"] = IdTable(table, table.column_names[:2])
+                workspace.options["columns"] = f"1-{len(labels)}"
+            codec = IdCodec(tables)
+            _add_id_options(workspace, codec, paths)
+        for name, source in tables.items():
+            table = codec.encode_table(source) if codec else source.table
+            workspace.add_table(name, table, "edges" if name == "input" else name)
+        workspace.options["output_format"] = "parquet"
+        output = workspace.run_job("pagerank", shows_progress=progress)
+        ranks = _read_sorted_ranks(Path(output.location, "ranks"), top)
+    if codec is None:
+        return convert_parquet_table(ranks.rename_columns(["id", "rank"]))
+    ids = codec.decode_ids(ranks["id"], output.job)
+    return convert_like(pa.table({"id": ids, "rank": ranks["value"]}), edges)
 
 
 def kmeans(
@@ -112,34 +151,41 @@ def kmeans(
     metric: Literal["euclidean", "cosine"] = "euclidean",
     max_rounds: int = 30,
     seed: int | None = None,
-    init: npt.ArrayLike | None = None,
+    init: Any = None,
     cluster: Location | None = None,
     progress: bool = True,
     **options: OptionValue,
 ) -> KMeansResult:
     """Cluster `points`: a 2-D array, a pandas, Polars or Arrow table, a path or a list of paths.
 
-    `columns` selects one column of vectors, or several of numbers. `init` has `k` rows of initial
-    centroids. `options` are those of `stagger kmeans`, such as sample_per_cluster=256.
-    Without `cluster` or STAGGER_CLUSTER, the job runs on this machine.
+    `columns` selects one column of vectors, or several of numbers. `init` is an array, a table or
+    a path with `k` initial centroids. `options` are those of `stagger kmeans`, such as
+    sample_per_cluster=256. Without `cluster` or STAGGER_CLUSTER, the job runs on this machine.
     """
+    has_side_files = is_path(init) or options.get("warm_start") is not None
+    _check_keywords(options, points, has_side_files=has_side_files, has_side_tables=False)
+    cluster = _resolve_cluster(cluster, options)
     options |= {"k": k, "metric": metric, "max_rounds": max_rounds, "seed": seed}
-    with tempfile.TemporaryDirectory(prefix="stagger-") as directory_name:
-        directory = Path(directory_name)
+    with _create_workspace(options, cluster) as workspace:
         ids = None
-        if (location := _link_paths(points, directory)) is not None:
-            options |= {"input": location, "columns": _join_names(columns), "id_column": id_column}
+        if is_path(points) or is_path_list(points):
+            workspace.add_input_paths(points)
+            workspace.options |= {"columns": _join_names(columns), "id_column": id_column}
+        elif is_table(points):
+            ids = _add_point_table(workspace, open_table(points, "points"), columns, id_column)
         else:
-            if is_table(points):
-                points, ids = split_point_table(points, columns, id_column)
-            else:
-                options |= {"columns": _join_names(columns), "id_column": id_column}
-            options["input"] = _write_array(directory / "points.npy", points)
-        if init is not None:
-            options["init"] = _write_array(directory / "init.npy", init)
-        has_ids = options.get("id_column") is not None
-        options["output_format"] = "parquet" if has_ids else None
-        output = _run_job("kmeans", directory, options, cluster, shows_progress=progress)
+            _add_point_array(workspace, points, columns)
+            workspace.options["id_column"] = id_column
+        if is_path(init):
+            workspace.options["init"] = init
+        elif is_table(init):
+            table = open_table(init, "init")
+            workspace.add_table("init", convert_table(table, "init", list_labels(table)), "init")
+        elif init is not None:
+            workspace.add_array("init", init, "init")
+        has_ids = workspace.options.get("id_column") is not None
+        workspace.options["output_format"] = "parquet" if has_ids else None
+        output = workspace.run_job("kmeans", shows_progress=progress)
         centroids = output.read_array("centroids")
         if not has_ids:
             return KMeansResult(centroids, output.read_array("assignments"), ids, output.job)
@@ -148,77 +194,129 @@ def kmeans(
     return KMeansResult(centroids, labels, table["id"].to_numpy(), output.job)
 
 
-def _run_job(
-    name: str,
-    directory: Path,
-    options: Mapping[str, OptionValue],
-    cluster: Location | None,
-    *,
-    shows_progress: bool,
-) -> Output:
-    cluster = cluster or os.environ.get("STAGGER_CLUSTER")
-    arguments = {key.replace("_", "-"): value for key, value in options.items()}
-    arguments["cluster" if cluster else "local"] = os.fspath(cluster) if cluster else True
-    arguments["output"] = str(directory / "output")
-    run_command(name, arguments, shows_progress=shows_progress)
-    return Output(directory / "output")
+def _check_keywords(
+    options: Mapping[str, OptionValue], source: Any, *, has_side_files: bool, has_side_tables: bool
+) -> None:
+    """Refuse each keyword that could have no effect on a call whose main input is `source`."""
+    reasons = dict.fromkeys(
+        CLIENT_KEYWORDS, "the call takes one input and returns its result; use stagger.Client"
+    )
+    is_in_memory = not is_path(source) and not is_path_list(source)
+    if is_in_memory:
+        names = [*TEXT_KEYWORDS, *FILE_KEYWORDS, *(() if has_side_files else DIALECT_KEYWORDS)]
+        reasons |= dict.fromkeys(names, "it describes files, but the input is in memory")
+    if is_in_memory or has_side_tables or (is_path_list(source) and len(source) > 1):
+        reasons["idempotency_key"] = (
+            "data in memory and a list of paths become other temporary files in each call; "
+            "pass one path for each input"
+        )
+    for name, value in options.items():
+        is_unset = value is None or (value is False and name in CLIENT_KEYWORDS)
+        if name in reasons and not is_unset:
+            raise StaggerError("INVALID_INPUT", f"{name}= is not supported: {reasons[name]}")
+
+
+def _resolve_cluster(cluster: Location | None, options: dict[str, OptionValue]) -> Location | None:
+    """Return None to run on this machine. Removes `local` from `options`."""
+    is_local = options.pop("local", None)
+    if not is_local:
+        cluster = cluster or os.environ.get("STAGGER_CLUSTER")
+    if is_local is not None and bool(is_local) == bool(cluster):
+        raise StaggerError("INVALID_INPUT", f"local is {is_local}, but cluster is {cluster}")
+    return cluster or None
+
+
+@contextmanager
+def _create_workspace(
+    options: Mapping[str, OptionValue], cluster: Location | None
+) -> Iterator[Workspace]:
+    with tempfile.TemporaryDirectory(prefix="stagger-") as directory:
+        yield Workspace(Path(directory), options, cluster)
+
+
+def _convert_side_input(name: str, value: Any) -> IdTable:
+    has_value = name != "vertices"
+    if is_table(value):
+        return create_id_table(convert_table(open_table(value, name), name), has_value=has_value)
+    if not has_value:
+        return IdTable(pa.table({"id": convert_column(value, name)}), ["id"])
+    with translate_conversion_errors(f"{name} must map ids to numbers"):
+        value = dict(value)
+        numbers = np.fromiter(value.values(), np.float64)
+    return IdTable(pa.table({"id": convert_column(value, name), "value": numbers}), ["id"])
+
+
+def _resolve_weighted_columns(table: Any, cluster: Location | None) -> list[str]:
+    """Return the source, the target and the weight, as a job on one row of ones selects them."""
+    with translate_conversion_errors("edges must have three columns of numbers"):
+        ones = pa.table(dict.fromkeys(table.column_names, pa.array([1.0])))
+        row = ones.cast(table.schema)
+    with _create_workspace({"weighted": True}, cluster) as workspace:
+        workspace.add_table("input", row, "edges")
+        job = workspace.run_job("pagerank", shows_progress=False).job
+    return list_selected_names(job, table, ["source", "target", "weight"])
+
+
+def _add_id_options(workspace: Workspace, codec: IdCodec, paths: Iterable[str]) -> None:
+    for name in [*paths, "ids", "trim", "target_separator"] if codec.is_numbered else []:
+        if workspace.options.get(name) is not None:
+            raise StaggerError(
+                "INVALID_INPUT",
+                f"{name}={workspace.options[name]!r} needs ids that a file can have: integers, or "
+                "text of 1 byte to 1 MiB; convert the ids, or pass all inputs in memory",
+            )
+    for name, value in codec.get_options().items():
+        if workspace.options.get(name) is None:
+            workspace.options[name] = value
+
+
+def _add_point_table(
+    workspace: Workspace, table: Any, columns: str | Sequence[Any] | None, id_column: Any
+) -> npt.NDArray[Any] | None:
+    """Return the ids, which stay in this process because the labels follow the rows."""
+    for name in ("ids", "max_bad_rows", "trim"):
+        if workspace.options.get(name) not in (None, 0):
+            message = f"{name}= is not supported: each row of a table keeps its id and gets a label"
+            raise StaggerError("INVALID_INPUT", message)
+    ids = None
+    if id_column is not None:
+        (column,) = select_columns(table, [id_column], "points")
+        ids = np.asarray(column)
+        if getattr(column, "null_count", 0) or pd.isna(ids).any():
+            raise StaggerError("INVALID_INPUT", f"the column {id_column!r} has missing values")
+    labels = list_labels(table) if columns is None else parse_labels(table, columns)
+    labels = [label for label in labels if id_column is None or label != id_column]
+    if not labels:
+        raise StaggerError("INVALID_INPUT", "points has no column of coordinates")
+    workspace.add_table("input", convert_table(table, "points", labels), "points")
+    workspace.options["columns"] = None if columns is None else f"1-{len(labels)}"
+    return ids
+
+
+def _add_point_array(
+    workspace: Workspace, points: Any, columns: str | Sequence[Any] | None
+) -> None:
+    """Integers in `columns` count from 0, as in NumPy. Text has the syntax of the command."""
+    if columns is not None and not any(isinstance(column, str) for column in columns):
+        with translate_conversion_errors(f"points must be a 2-D array with the columns {columns}"):
+            points = np.asarray(points)[:, list(columns)]
+        columns = f"1-{points.shape[1]}"
+    workspace.add_array("input", points, "points")
+    workspace.options["columns"] = _join_names(columns)
 
 
 def _read_sorted_ranks(directory: Path, top: int | None) -> Any:
     """With `top`, holds only that many rows and one part in memory. Ties are sorted by id."""
     sort_keys = [("value", "descending"), ("id", "ascending")]
+    parts = map(pq.read_table, directory.glob("part-*"))
     if top is None:
-        return pq.read_table(directory).sort_by(sort_keys)
+        return concatenate_parts(list(parts)).sort_by(sort_keys)
     tables: list[Any] = []
-    for file in directory.glob("part-*"):
-        table = pa.concat_tables([*tables, pq.read_table(file)])
+    for part in parts:
+        table = concatenate_parts([*tables, part])
         tables = [table.take(pc.sort_indices(table, sort_keys)[:top])]
     return tables[0]
 
 
 def _join_names(columns: str | Sequence[Any] | None) -> str | None:
     return columns if isinstance(columns, str | None) else ",".join(map(str, columns)) or None
-
-
-def _link_paths(source: Any, directory: Path) -> str | None:
-    """Return the input that has the paths of `source` in order, or None if it is data."""
-    paths = source if isinstance(source, list | tuple) else [source]
-    if not paths or not all(isinstance(path, str | os.PathLike) for path in paths):
-        return None
-    if len(paths) == 1:
-        return str(os.fspath(paths[0]))
-    (directory / "input").mkdir()
-    for index, path in enumerate(map(os.fspath, paths)):
-        if path.startswith(S3_SCHEME) or not Path(path).exists():
-            raise StaggerError(
-                "INVALID_INPUT",
-                f"a list must have existing local paths, but has {path}; "
-                "pass one prefix or glob instead, such as s3://bucket/{a,b}.parquet",
-            )
-        (directory / "input" / f"{index:09}-{Path(path).name}").symlink_to(Path(path).resolve())
-    return str(directory / "input")
-
-
-def _check_teleport_ids(teleport_ids: Any, vertex_columns: Sequence[Any]) -> None:
-    for column in vertex_columns:
-        teleport_ids = teleport_ids.filter(pc.invert(pc.is_in(teleport_ids, value_set=column)))
-    if len(teleport_ids):
-        message = f"teleport has the id {teleport_ids[0].as_py()!r}, which is no vertex"
-        raise StaggerError("INVALID_INPUT", message)
-
-
-def _write_table(file: Path, columns: Sequence[Any], names: Sequence[str]) -> str:
-    pq.write_table(pa.table(columns, names=names), file, use_dictionary=False, compression="none")
-    return str(file)
-
-
-def _write_array(file: Path, values: Any) -> str:
-    array = np.asarray(values)
-    if array.ndim != 2 or array.dtype.kind not in "fiub":
-        raise StaggerError(
-            "INVALID_INPUT",
-            f"{file.stem} must be a 2-D array of numbers, but has the shape {array.shape} and the "
-            f"type {array.dtype}; for a list or column of vectors, pass numpy.stack(column)",
-        )
-    np.save(file, np.ascontiguousarray(array))
-    return str(file)

@@ -18,9 +18,12 @@ from stagger.locations import S3_SCHEME, Location, resolve_location
 from stagger.recovery import JOB_FILE, find_staged_output, list_output_names
 from stagger.status import JobStatus
 from stagger.storage import is_file, list_entries, read_file, read_file_version, translate_io_errors
+from stagger.tables import widen_text_type
 
 GENERATION_FILE = "_GENERATION"
 TOP_FILE = "top.tsv"
+# A block must hold a row, whose id of up to 1 MiB doubles if it consists of quotes.
+TSV_BLOCK_BYTES = 4 << 20
 PART_NAME = re.compile(r"(?P<id>part-\d+\.(?P<format>tsv|parquet))(?i:\.(gz|gzip|zst|zstd|bz2))?")
 LABEL_ALGORITHMS = ("kmeans", "assign")
 CODECS_BY_MAGIC = {
@@ -79,14 +82,13 @@ class Output:
             is_on_workers = is_file(f"{self.location}/{GENERATION_FILE}")
         if not parts:
             raise StaggerError("NOT_FOUND", f"{self.location} has no table {name!r}")
-        table = pa.concat_tables(parts)
+        table = concatenate_parts(parts)
         self._check_row_count(name, len(table), is_on_workers=is_on_workers)
         if ".tsv" in part_names[0]:
             return _decode_tsv_table(table, parses_ids=ids != "string")
-        if ids == "string":
-            table = table.set_column(0, "id", table["id"].cast(pa.string()))
-        frame: pd.DataFrame = table.to_pandas()
-        return frame
+        if ids == "string" and pa.types.is_integer(table["id"].type):
+            table = table.set_column(0, "id", table["id"].cast(pa.large_string()))
+        return convert_parquet_table(table)
 
     @translate_io_errors()
     def read_top(self, *, ids: Literal["auto", "string"] = "auto") -> pd.DataFrame:
@@ -215,7 +217,7 @@ class Output:
         column_types = {"f0": pa.binary(), "f1": pa.string(), "f2": pa.float32()}
         table = csv.read_csv(
             pa.BufferReader(content),
-            csv.ReadOptions(autogenerate_column_names=True),
+            csv.ReadOptions(autogenerate_column_names=True, block_size=TSV_BLOCK_BYTES),
             csv.ParseOptions(delimiter="\t", newlines_in_values=True),
             csv.ConvertOptions(column_types=column_types),
         )
@@ -280,6 +282,22 @@ def check_no_generation(location: str) -> None:
         )
 
 
+def concatenate_parts(parts: list[pa.Table]) -> pa.Table:
+    """Text ids get 64-bit offsets, and are binary if those of any part are."""
+    id_types = [widen_text_type(part["id"].type) for part in parts]
+    id_type = pa.large_binary() if pa.large_binary() in id_types else id_types[0]
+    return pa.concat_tables(part.set_column(0, "id", part["id"].cast(id_type)) for part in parts)
+
+
+def convert_parquet_table(table: pa.Table) -> pd.DataFrame:
+    """Convert the result of `concatenate_parts`. Binary ids are decoded like those of TSV."""
+    frame: pd.DataFrame = table.drop_columns("id").to_pandas()
+    ids = table["id"]
+    is_binary = pa.types.is_large_binary(ids.type)
+    frame.insert(0, "id", _decode_ids(ids, parses_ids=False) if is_binary else ids.to_pandas())
+    return frame
+
+
 def _decompress_part(content: bytes) -> bytes:
     for magic, codec in CODECS_BY_MAGIC.items():
         if content.startswith(magic):
@@ -291,16 +309,19 @@ def _decode_tsv_table(table: pa.Table, *, parses_ids: bool) -> pd.DataFrame:
     values = _parse_integers(table["value"])
     if values.type == pa.string():
         values = values.cast(pa.float64())
-    try:
-        strings = table["id"].cast(pa.string())
-    except pa.ArrowInvalid:
-        # Arrow strings, the default of pandas, cannot hold surrogates.
-        decoded = [value.decode(errors="surrogateescape") for value in table["id"].to_pylist()]
-        ids = pd.Series(decoded, dtype=object)
-    else:
-        ids = (_parse_integers(strings) if parses_ids else strings).to_pandas()
+    ids = _decode_ids(table["id"], parses_ids=parses_ids)
     others = {name: table[name].to_pandas() for name in table.column_names[2:]}
     return pd.DataFrame({"id": ids, "value": values.to_pandas(), **others})
+
+
+def _decode_ids(ids: pa.ChunkedArray, *, parses_ids: bool) -> Any:
+    try:
+        strings = ids.cast(pa.large_string())
+    except pa.ArrowInvalid:
+        # Arrow strings, the default of pandas, cannot hold surrogates.
+        decoded = [value.decode(errors="surrogateescape") for value in ids.to_pylist()]
+        return pd.Series(decoded, dtype=object)
+    return (_parse_integers(strings) if parses_ids else strings).to_pandas()
 
 
 def _parse_integers(strings: pa.ChunkedArray) -> pa.ChunkedArray:
@@ -310,6 +331,6 @@ def _parse_integers(strings: pa.ChunkedArray) -> pa.ChunkedArray:
             integers = strings.cast(integer_type)
         except pa.ArrowInvalid:
             continue
-        if integers.cast(pa.string()).equals(strings):
+        if integers.cast(strings.type).equals(strings):
             return integers
     return strings

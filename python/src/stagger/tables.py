@@ -1,124 +1,128 @@
-"""Converts between the callers' tables and the files that jobs read."""
+"""Converts the callers' tables to and from Arrow. Only the engine decides what a column means."""
 
 import importlib
-from collections.abc import Iterable, Sequence
+import json
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
-import numpy.typing as npt
 import pandas as pd
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from stagger.errors import StaggerError
 
 
-def select_columns(table: Any, names: Sequence[Any] | None, count: int) -> list[Any]:
-    """Return `count` Arrow columns of a pandas, Polars or Arrow table, or of an array."""
-    if isinstance(table, np.ndarray | list):
-        table = pd.DataFrame(table)
-    table, available = _open_table(table)
-    selected = available if names is None else list(names)
-    if len(selected) != count or any(available.count(name) != 1 for name in selected):
-        raise StaggerError(
-            "INVALID_INPUT",
-            f"edges has the columns {available}; pass columns= with {count} of them: "
-            "the source, the target and, only with weighted=True, the weight",
-        )
-    return [convert_column(table[name], f"the column {name!r}") for name in selected]
-
-
 def is_table(value: Any) -> bool:
     return isinstance(value, pd.DataFrame | pa.Table | pa.RecordBatch) or (
-        _is_polars(value) and hasattr(value, "columns")
+        _is_polars(value) and hasattr(value, "lazy")
     )
 
 
-def split_point_table(
-    table: Any, names: str | Sequence[Any] | None, id_name: Any
-) -> tuple[npt.NDArray[Any], npt.NDArray[Any] | None]:
-    """Return the coordinates of a table as a 2-D array, and the column `id_name` if it is set."""
-    table, available = _open_table(table)
-    if names is None:
-        names = [name for name in available if name != id_name]
-    elif isinstance(names, str):
-        names = [names] if names in available else names.split(",")
-    for name in [*names, *([] if id_name is None else [id_name])]:
-        if available.count(name) != 1:
-            message = f"points must have one column {name!r}, but has the columns {available}"
-            raise StaggerError("INVALID_INPUT", message)
-    blocks = [_convert_coordinates(table[name], name, len(names)) for name in names]
-    if not blocks:
-        raise StaggerError("INVALID_INPUT", "points has no column of coordinates")
-    return np.hstack(blocks), None if id_name is None else np.asarray(table[id_name])
+def open_table(data: Any, description: str) -> Any:
+    """Return a pandas or Arrow table. The columns of an array or of tuples are numbered from 0."""
+    with translate_conversion_errors(f"{description} must be a table or rows"):
+        if isinstance(data, pd.DataFrame | pa.Table):
+            return data
+        if _is_polars(data) and is_table(data):
+            return data.lazy().collect().to_arrow()
+        if isinstance(data, dict | pa.RecordBatch):
+            return pa.table(data)
+        if hasattr(data, "__arrow_c_stream__") and not isinstance(data, pd.Series):
+            return pa.table(data)
+        return pd.DataFrame(data if isinstance(data, np.ndarray) else list(data))
 
 
-def _convert_coordinates(values: Any, name: Any, column_count: int) -> npt.NDArray[Any]:
-    """Return a column of numbers, or the only column of vectors, as a 2-D array."""
-    column = convert_column(values, f"the column {name!r}")
-    dimension_count = 1
-    if column_count == 1 and hasattr(column.type, "value_field"):
-        lengths = pc.unique(pc.list_value_length(column)).to_pylist()
-        if len(lengths) != 1:
-            message = f"the vectors of the column {name!r} have the lengths {sorted(lengths)[:5]}"
-            raise StaggerError("INVALID_INPUT", f"{message}, but need one length")
-        dimension_count = lengths[0]
-        column = convert_column(pc.list_flatten(column), f"the column {name!r}")
-    array: npt.NDArray[Any] = column.to_numpy()
-    if array.dtype.kind not in "fiub":
-        raise StaggerError(
-            "INVALID_INPUT",
-            f"the column {name!r} has the type {column.type}; pass columns= with one column of "
-            "vectors or with columns of numbers, and id_column= for an id",
-        )
-    return array.reshape(len(values), dimension_count)
+def list_labels(table: Any) -> list[Any]:
+    return list(table.columns if isinstance(table, pd.DataFrame) else table.column_names)
+
+
+def list_index_labels(table: Any) -> list[Any]:
+    """Return the named levels of a pandas index that are no columns."""
+    names = table.index.names if isinstance(table, pd.DataFrame) else []
+    return [name for name in names if name is not None and name not in table.columns]
+
+
+def parse_labels(table: Any, columns: str | Iterable[Any]) -> list[Any]:
+    if not isinstance(columns, str):
+        return list(columns)
+    return [columns] if columns in list_labels(table) else list(columns.split(","))
+
+
+def select_columns(table: Any, labels: Sequence[Any], description: str) -> list[Any]:
+    """Return the columns or index levels with these `labels`, unconverted."""
+    is_pandas = isinstance(table, pd.DataFrame)
+    columns = defaultdict(list)
+    for label, column in (
+        table.items() if is_pandas else zip(table.column_names, table.columns, strict=True)
+    ):
+        columns[label].append(column)
+    for label in list_index_labels(table):
+        columns[label].append(table.index.get_level_values(label))
+    for label in labels:
+        if len(columns.get(label, ())) != 1:
+            raise StaggerError(
+                "INVALID_INPUT",
+                f"{description} must have one column {label!r}, but has the columns "
+                f"{list_labels(table)[:20]}",
+            )
+    return [columns[label][0] for label in labels]
+
+
+def convert_table(table: Any, description: str, labels: Sequence[Any] | None = None) -> Any:
+    """Return the columns `labels` in Arrow. The default includes the named levels of an index."""
+    index_labels = list_index_labels(table)
+    labels = [*list_labels(table), *index_labels] if labels is None else labels
+    names = list(map(str, labels))
+    if not names or len(set(names)) < len(names):
+        message = f"{description} needs one or more distinct columns, but has {names[:20]}"
+        raise StaggerError("INVALID_INPUT", message)
+    columns = [
+        convert_column(column, f"the column {label!r}")
+        for label, column in zip(labels, select_columns(table, labels, description), strict=True)
+    ]
+    if isinstance(table, pd.DataFrame):
+        metadata = {"pandas": json.dumps({"index_columns": list(map(str, index_labels))})}
+    else:
+        metadata = table.schema.metadata
+    return pa.table(columns, names=names, metadata=metadata)
 
 
 def convert_column(values: Iterable[Any], description: str) -> Any:
-    """Return an Arrow column without a dictionary. Refuses missing values and mixed types."""
-    try:
-        if not isinstance(values, pa.ChunkedArray):
-            is_array = isinstance(values, pd.Series | np.ndarray)
-            values = pa.chunked_array([pa.array(values if is_array else list(values))])
-    except (pa.ArrowException, OverflowError) as error:
-        raise StaggerError("INVALID_INPUT", f"{description} has mixed types: {error}") from None
+    """Return a chunked Arrow array. Refuses mixed types."""
     column: Any = values
-    if pa.types.is_dictionary(column.type):
-        column = column.cast(column.type.value_type)
-    if pc.any(pc.is_null(column, nan_is_null=True)).as_py():
-        raise StaggerError("INVALID_INPUT", f"{description} has missing values")
-    return column
+    with translate_conversion_errors(f"{description} has mixed types or an unsupported one"):
+        if not isinstance(values, pa.Array | pa.ChunkedArray):
+            if not isinstance(values, pd.Series | pd.Index | np.ndarray):
+                values = list(values)
+            try:
+                column = pa.array(values)
+            except OverflowError:
+                # Arrow infers int64 for every Python integer.
+                column = pa.array(values, pa.uint64())
+        if isinstance(column, pa.Array):
+            column = pa.chunked_array([column])
+        # Few compute functions accept views.
+        if str(column.type) in ("string_view", "binary_view"):
+            is_string = str(column.type) == "string_view"
+            return column.cast(pa.large_string() if is_string else pa.large_binary())
+        return column
 
 
-def unify_id_types(columns: Sequence[Any]) -> list[Any]:
-    """Cast `columns` to one type, unless that would change an id."""
-    schemas = [pa.schema({"id": column.type}) for column in columns]
-    try:
-        id_type = pa.unify_schemas(schemas, promote_options="permissive").field("id").type
-        if pa.types.is_integer(id_type) and any(pa.uint64() == item.type for item in columns):
-            id_type = pa.uint64()
-        return [column.cast(id_type) for column in columns]
-    except pa.ArrowException as error:
-        raise StaggerError("INVALID_INPUT", f"the ids have different types: {error}") from None
+def decode_dictionary(column: Any) -> Any:
+    """Return the values of a chunked array. Text gets 64-bit offsets, since it may exceed 2 GiB."""
+    if not pa.types.is_dictionary(column.type):
+        return column
+    value_type = widen_text_type(column.type.value_type)
+    chunks = [chunk.dictionary.cast(value_type).take(chunk.indices) for chunk in column.chunks]
+    return pa.chunked_array(chunks, value_type)
 
 
-class IdCodec:
-    """Numbers the ids that are not integers, so that no rule for text changes or refuses one."""
-
-    def __init__(self, columns: Sequence[Any]) -> None:
-        self._type = columns[0].type
-        self._ids = None
-        if not pa.types.is_integer(self._type):
-            chunks = [chunk for column in columns for chunk in column.chunks]
-            self._ids = pc.unique(pa.chunked_array(chunks, self._type))
-
-    def encode_ids(self, column: Any) -> Any:
-        if self._ids is None:
-            return column
-        return pc.index_in(column, value_set=self._ids).cast(pa.int64())
-
-    def decode_ids(self, column: Any) -> Any:
-        return column.cast(self._type) if self._ids is None else self._ids.take(column)
+def widen_text_type(value_type: Any) -> Any:
+    if pa.types.is_string(value_type):
+        return pa.large_string()
+    return pa.large_binary() if pa.types.is_binary(value_type) else value_type
 
 
 def convert_like(table: Any, model: Any) -> Any:
@@ -128,11 +132,14 @@ def convert_like(table: Any, model: Any) -> Any:
     return table if isinstance(model, pa.Table | pa.RecordBatch) else table.to_pandas()
 
 
-def _open_table(table: Any) -> tuple[Any, list[Any]]:
-    """Return `table` as a pandas or Arrow table, and the names of its columns."""
-    if not isinstance(table, pd.DataFrame | pa.Table):
-        table = table.to_arrow() if _is_polars(table) else pa.table(table)
-    return table, list(table.columns if isinstance(table, pd.DataFrame) else table.column_names)
+@contextmanager
+def translate_conversion_errors(problem: str) -> Iterator[None]:
+    try:
+        yield
+    except (pa.ArrowException, OverflowError, TypeError, ValueError, IndexError) as error:
+        if isinstance(error, MemoryError):
+            raise
+        raise StaggerError("INVALID_INPUT", f"{problem}: {error}") from None
 
 
 def _is_polars(table: Any) -> bool:
