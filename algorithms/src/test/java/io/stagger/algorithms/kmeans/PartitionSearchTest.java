@@ -2,6 +2,7 @@ package io.stagger.algorithms.kmeans;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.centroids.Metric;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.kernel.DistanceEstimator;
@@ -12,11 +13,13 @@ import io.stagger.algorithms.kmeans.search.PartitionSearch.Pruning;
 import io.stagger.algorithms.kmeans.search.SearchContext;
 import io.stagger.generator.points.PointShape;
 import io.stagger.reference.kmeans.LloydReference;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +82,25 @@ class PartitionSearchTest {
       assertThat(share < 0.1).isEqualTo(maxBytes > 0);
       assertThat(search.getLabels()).isEqualTo(computeExpectedLabels(points, model));
     }
+  }
+
+  @Test
+  void searchWithoutBoundsReleasesEarlierModels() {
+    KMeansFixture fixture = KMeansFixture.generate(PointShape.TOPICS, 500, 6);
+    float[][] model = Arrays.copyOf(fixture.points(), 300);
+    PartitionSearch search = createSearch(fixture.points(), model.length, true, 0);
+    List<WeakReference<Centroids>> models = new ArrayList<>();
+    for (int modelId = 0; modelId < 10; modelId++) {
+      Centroids centroids = KMeansFixture.createCentroids(model);
+      models.add(new WeakReference<>(centroids));
+      search.updateLabels(modelId, centroids, Pruning.SORTED);
+    }
+
+    System.gc();
+
+    assertThat(models.stream().filter(reference -> !reference.refersTo(null)).count())
+        .isEqualTo(SearchContext.MAX_INDEX_COUNT);
+    assertThat(search.getLabels()).isEqualTo(computeExpectedLabels(fixture.points(), model));
   }
 
   private static float[][] moveCentroids(float[][] model, float[][] points, Random random) {

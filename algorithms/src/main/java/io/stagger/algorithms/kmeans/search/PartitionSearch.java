@@ -115,6 +115,10 @@ public final class PartitionSearch {
     CentroidIndex index = context.acquireIndex(modelId, centroids, isPruned, rows);
     SearchScratch scratch = context.acquireScratch(rows);
     Pass pass = new Pass(index, scratch);
+    if (isPruned) {
+      // Even without bounds, since an index retains its predecessor until then.
+      index.getDrifts();
+    }
     pass.prepareCaches(isPruned ? pruning : Pruning.OFF);
     for (int group = 0; group < groupCount; group++) {
       pass.searchGroup(group);
