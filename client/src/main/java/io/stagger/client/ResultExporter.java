@@ -177,10 +177,10 @@ final class ResultExporter {
                 FileAccess.createUnrestricted(),
                 staged.getStagingLocation(),
                 OutputFormat.parse(output.options()),
-                result.resultScale())) {
+                result.resultScale());
+        var top = new TopRows(output.options())) {
       // The model of a custom job may have no result parts before its last round.
       var hasResult = new AtomicBoolean(result.job().state() == JobState.COMPLETE);
-      var top = new TopRows(output.options());
       ParallelTransfer.transferAll(
           result.blockIndexes(),
           index -> {

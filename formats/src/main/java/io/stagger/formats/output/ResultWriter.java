@@ -114,12 +114,8 @@ public final class ResultWriter implements AutoCloseable {
     return written;
   }
 
-  /**
-   * Offers to {@code top} the ranks in one chunk of {@code parts}, and returns the rows that have
-   * entered.
-   */
-  public List<TopRows.Row> addTopRows(
-      TopRows top, List<ResultPart> parts, int chunk, int chunkCount) {
+  /** Offers to {@code top} the ranks in one chunk of {@code parts}. */
+  public void addTopRows(TopRows top, List<ResultPart> parts, int chunk, int chunkCount) {
     List<ResultPart.Table> tables =
         parts.stream()
             .filter(part ->
@@ -128,21 +124,24 @@ public final class ResultWriter implements AutoCloseable {
                     && part.name().equals(TopRows.TABLE_NAME))
             .map(ResultPart.Table.class::cast)
             .toList();
-    List<TopRows.Row> added = new ArrayList<>();
-    selectRows(tables, chunk, chunkCount).forEach(rows -> added.addAll(top.addTable(rows)));
-    return added;
+    selectRows(tables, chunk, chunkCount).forEach(top::addTable);
   }
 
   /** Writes {@link TopRows#FILE_NAME} durably, if the export has that file. */
   public void writeTopRows(TopRows top) {
-    if (!top.isEnabled()) {
-      return;
+    if (top.isEnabled()) {
+      writeTopRows(top.takeRows());
     }
+  }
+
+  /** Writes {@link TopRows#FILE_NAME} durably. */
+  public void writeTopRows(TopRun top) {
     try {
       PendingFile file = createFile(TopRows.FILE_NAME);
       try (OutputStream output =
           new BufferedOutputStream(Files.newOutputStream(file.getTemporaryPath()))) {
-        for (TopRows.Row row : top.listRows()) {
+        TopRun.RowSource rows = top.openRows();
+        for (TopRows.Row row = rows.readRow(); row != null; row = rows.readRow()) {
           output.write(row.line());
         }
       }

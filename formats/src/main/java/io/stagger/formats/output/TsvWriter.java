@@ -41,6 +41,34 @@ final class TsvWriter {
     };
   }
 
+  /** Orders lines by the bytes of their ids without quoting, and then by their own bytes. */
+  static int compareLinesById(byte[] first, byte[] second) {
+    int index = Arrays.mismatch(first, second);
+    if (index < 0) {
+      return 0;
+    }
+    if (first[0] == '"' || second[0] == '"') {
+      int order = Arrays.compareUnsigned(decodeId(first), decodeId(second));
+      return order != 0 ? order : Arrays.compareUnsigned(first, second);
+    }
+    // A tab ends an unquoted id, which then precedes any longer one.
+    return Integer.compare(
+        first[index] == '\t' ? -1 : Byte.toUnsignedInt(first[index]),
+        second[index] == '\t' ? -1 : Byte.toUnsignedInt(second[index]));
+  }
+
+  private static byte[] decodeId(byte[] line) {
+    boolean isQuoted = line[0] == '"';
+    byte[] id = new byte[line.length];
+    int idLength = 0;
+    for (int index = isQuoted ? 1 : 0; ; index++) {
+      if (isQuoted ? line[index] == '"' && line[++index] != '"' : line[index] == '\t') {
+        return Arrays.copyOf(id, idLength);
+      }
+      id[idLength++] = line[index];
+    }
+  }
+
   /** Encodes rows from index {@code row} on, and returns the index of the first that is left. */
   private int fillBuffer(TableRows rows, int row, int minBytes) {
     for (length = 0; length < minBytes && row < rows.values().length; row++) {

@@ -6,15 +6,20 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.export.proto.ExportMessage;
 import io.stagger.worker.runtime.Channel;
+import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.stage.StageControl;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Ends an export: collects the reports of all tasks, writes the arrays and commits.
@@ -30,18 +35,18 @@ final class ExportCollector {
   private static final int BACKUP_DELAY_NANOS_PER_BYTE = 10;
 
   private final Topology topology;
-  private final Channel<ExportMessage> channel;
   private final EventLoop loop;
   private final StageControl control;
   private final List<ExportTask> tasks;
   private final ArrayAssembler assembler;
 
   private final int worker;
-  private final Supplier<TopRows> topFactory;
+  private final TopRows collectedTop;
 
-  /** The highest rows that this worker has collected, or has relayed to the other collector. */
-  private final Map<Integer, TopRows> topsByCollector = new HashMap<>();
+  /** By collector, except for this worker. */
+  private final Map<Integer, ReportRoute> routes = new TreeMap<>();
 
+  private final TopTransfer topTransfer;
   private final BitSet reportedTasks = new BitSet();
   private final List<ExportTask> arrayTasks = new ArrayList<>();
   private boolean isActive;
@@ -54,16 +59,26 @@ final class ExportCollector {
       List<ExportTask> tasks,
       ArrayAssembler assembler,
       TopRows collectedTop,
-      Supplier<TopRows> topFactory) {
-    this.topFactory = topFactory;
+      Supplier<TopRows> topFactory,
+      TopTransfer topTransfer,
+      TaskExecutor executor) {
+    this.collectedTop = collectedTop;
+    this.topTransfer = topTransfer;
     this.topology = topology;
-    this.channel = channel;
     this.loop = loop;
     this.control = control;
     this.tasks = tasks;
     this.assembler = assembler;
     worker = topology.getLocalWorker();
-    topsByCollector.put(worker, collectedTop);
+    for (int collector : listCollectors()) {
+      if (collector != worker) {
+        int relay = getRelayWorker(topology, collector, worker);
+        int receiver = relay == worker ? collector : relay;
+        routes.put(
+            collector,
+            new ReportRoute(receiver, collector, topFactory.get(), topTransfer, channel, executor));
+      }
+    }
   }
 
   void start() {
@@ -72,42 +87,46 @@ final class ExportCollector {
     }
   }
 
-  /** Tells both collectors that the files of {@code task} are durable. */
-  void reportTask(ExportTask task, boolean hasArrays) {
+  /** Returns where a task must add its rows before {@link #reportTask}. */
+  List<TopRows> listTops() {
+    return IntStream.of(listCollectors()).mapToObj(this::getTop).toList();
+  }
+
+  /**
+   * Tells both collectors that the files of {@code task} are durable, and then runs {@code onSent}.
+   */
+  void reportTask(ExportTask task, boolean hasArrays, Runnable onSent) {
     ExportMessage.Builder report =
         ExportMessage.newBuilder()
             .setKind(ExportMessage.Kind.KIND_REPORT)
             .setTask(task.index())
             .setHasArrays(hasArrays);
-    for (int collector : new int[] {0, topology.getWorkerCount() - 1}) {
-      channel.send(
-          getRelayWorker(topology, collector, worker), report.setCollector(collector).build());
+    var unsentCount = new AtomicInteger(listCollectors().length);
+    for (int collector : listCollectors()) {
+      deliverReport(
+          report.setCollector(collector).build(),
+          () -> {
+            if (unsentCount.decrementAndGet() == 0) {
+              onSent.run();
+            }
+          });
     }
   }
 
-  /**
-   * Sends candidates on the route of the reports, so that they arrive before that of their task.
-   */
-  void reportTopRows(List<TopRows.Row> rows) {
-    for (int collector : new int[] {0, topology.getWorkerCount() - 1}) {
-      sendTopRows(getRelayWorker(topology, collector, worker), collector, rows);
-    }
+  void onTopRows(int sender, int collector, ByteBuffer page) {
+    topTransfer.onPage(sender, collector, page, getTop(collector));
   }
 
-  /** A relay forwards only the rows that are among the highest of its group. */
-  void onTopRows(ExportMessage message) {
-    int collector = message.getCollector();
-    List<TopRows.Row> added =
-        topsByCollector
-            .computeIfAbsent(collector, _ -> topFactory.get())
-            .addRows(TopMessages.decodeRows(message));
-    if (collector != worker) {
-      sendTopRows(collector, collector, added);
-    }
+  private int[] listCollectors() {
+    return IntStream.of(0, topology.getWorkerCount() - 1).distinct().toArray();
   }
 
-  private void sendTopRows(int receiver, int collector, List<TopRows.Row> rows) {
-    TopMessages.encodeRows(rows, collector).forEach(message -> channel.send(receiver, message));
+  private TopRows getTop(int collector) {
+    return collector == worker ? collectedTop : getRoute(collector).getTop();
+  }
+
+  private ReportRoute getRoute(int collector) {
+    return Objects.requireNonNull(routes.get(collector));
   }
 
   /** Returns the relay of {@code collector} in the group of {@code groupWorker}. */
@@ -117,9 +136,16 @@ final class ExportCollector {
   }
 
   void onReport(ExportMessage report) {
+    deliverReport(report, () -> {});
+  }
+
+  private void deliverReport(ExportMessage report, Runnable onSent) {
     if (report.getCollector() != worker) {
-      channel.send(report.getCollector(), report);
-    } else if (!reportedTasks.get(report.getTask())) {
+      getRoute(report.getCollector()).sendReport(report, onSent);
+      return;
+    }
+    onSent.run();
+    if (!reportedTasks.get(report.getTask())) {
       reportedTasks.set(report.getTask());
       ExportTask task = tasks.get(report.getTask());
       if (report.getHasArrays() && task.chunk() == 0) {

@@ -12,6 +12,7 @@ import io.stagger.worker.export.proto.ExportMessage;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -48,8 +49,8 @@ public final class ExportStage extends ResultStage {
   private int idleThreadCount;
   private long longestTaskNanos;
 
-  public ExportStage(StageContext context) {
-    super(context);
+  public ExportStage(StageContext context, Path spillDirectory) {
+    super(context, spillDirectory);
     spec = context.getAssignment().getSpec().getExport();
 
     writer = createWriter(spec.getLocation());
@@ -65,15 +66,17 @@ public final class ExportStage extends ResultStage {
             tasks,
             new ArrayAssembler(executor, writer, relay::readBlock, collectedTop),
             collectedTop,
-            this::createTopRows);
+            this::createTopRows,
+            topTransfer,
+            executor);
   }
 
   /** Returns the stage for the options of the export. */
-  public static Stage createStage(StageContext context) {
+  public static Stage createStage(StageContext context, Path spillDirectory) {
     ExportSpec spec = context.getAssignment().getSpec().getExport();
     return ExportOptions.parse(spec.getOptionsMap()).isPublishedByWorkers()
-        ? new PublishingExportStage(context)
-        : new ExportStage(context);
+        ? new PublishingExportStage(context, spillDirectory)
+        : new ExportStage(context, spillDirectory);
   }
 
   @Override
@@ -106,17 +109,13 @@ public final class ExportStage extends ResultStage {
         scheduleHedge(tasks.get(message.getTask()), context.getEventLoop().nanoTime());
       }
       case KIND_FINISHED -> settledTasks.set(message.getTask());
-      case KIND_TOP_ROWS -> collector.onTopRows(message);
+      case KIND_TOP_ROWS -> collector.onTopRows(sender, message.getCollector(), payload);
+      case KIND_TOP_ROWS_ADDED -> topTransfer.onPageAdded(sender, message.getCollector());
       case KIND_REPORT -> collector.onReport(message);
       case KIND_READ_BLOCK -> relay.onReadRequest(sender, message.getTask());
       case KIND_BLOCK_FRAGMENT -> relay.onFragment(message.getTask(), payload);
       default -> throw new IllegalStateException("unexpected kind " + message.getKind());
     }
-  }
-
-  @Override
-  void onTopRowsAdded(List<TopRows.Row> rows) {
-    collector.reportTopRows(rows);
   }
 
   private void scheduleHedge(ExportTask task, long startNanos) {
@@ -155,6 +154,7 @@ public final class ExportStage extends ResultStage {
         writer,
         task,
         parts,
+        collector.listTops(),
         written -> {
           executor.runBlocking(
               () -> {
@@ -164,8 +164,11 @@ public final class ExportStage extends ResultStage {
               hasArrays -> {
                 long elapsedNanos = context.getEventLoop().nanoTime() - startNanos;
                 longestTaskNanos = Math.max(longestTaskNanos, elapsedNanos);
-                notifyCandidates(task, ExportMessage.Kind.KIND_FINISHED);
-                collector.reportTask(task, hasArrays);
+                // Until the reports have left, a pause of this worker needs the other candidate.
+                collector.reportTask(
+                    task,
+                    hasArrays,
+                    () -> notifyCandidates(task, ExportMessage.Kind.KIND_FINISHED));
               });
           idleThreadCount++;
           startTasks();

@@ -6,6 +6,7 @@ import io.stagger.api.result.ResultPart;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.TopRows;
+import io.stagger.formats.output.TopRun;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.Manifest;
@@ -17,11 +18,12 @@ import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.WorkQueue;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,8 +76,11 @@ final class PublishingExportStage extends ResultStage {
   /** This worker and the children that have not prepared, or later not published. */
   private int pendingCount;
 
-  PublishingExportStage(StageContext context) {
-    super(context);
+  /** The highest rows of this worker's tasks, and of those that other workers have sent to it. */
+  private final TopRows top = createTopRows();
+
+  PublishingExportStage(StageContext context, Path spillDirectory) {
+    super(context, spillDirectory);
 
     output = new WorkerOutput(context.getFiles(), assignment, context.getWorkerIndex());
     tree = new WorkerTree(context.getGroups());
@@ -136,7 +141,8 @@ final class PublishingExportStage extends ResultStage {
         written.addAllArrayTasks(message.getArrayTasksList());
         onWritten();
       }
-      case KIND_TOP_ROWS -> top.addRows(TopMessages.decodeRows(message));
+      case KIND_TOP_ROWS -> topTransfer.onPage(sender, WorkerTree.ROOT, payload, top);
+      case KIND_TOP_ROWS_ADDED -> topTransfer.onPageAdded(sender, WorkerTree.ROOT);
       case KIND_STEAL_REQUEST -> queue.onRequest(sender);
       case KIND_STEAL_GRANT ->
           queue.onGrant(sender, message.getGrantedTasksList().stream().map(tasks::get).toList());
@@ -213,6 +219,7 @@ final class PublishingExportStage extends ResultStage {
         writer,
         task,
         parts,
+        List.of(top),
         tables -> {
           writingCount++;
           executor.runBlocking(
@@ -239,14 +246,13 @@ final class PublishingExportStage extends ResultStage {
     } else if (worker == WorkerTree.ROOT) {
       startPublication();
     } else {
-      sendTopRows(tree.getParent(worker));
-      channel.send(
-          tree.getParent(worker),
+      ExportMessage message =
           written
               .addAllResultNames(resultNames)
               .addAllPartLines(partLines)
               .addAllObservedGenerations(observedGenerations)
-              .build());
+              .build();
+      takeTopRows(rows -> sendAfterRows(rows, tree.getParent(worker), message));
     }
   }
 
@@ -338,23 +344,36 @@ final class PublishingExportStage extends ResultStage {
         });
   }
 
-  private void sendTopRows(int receiver) {
-    TopMessages.encodeRows(top.listRows(), receiver)
-        .forEach(message -> channel.send(receiver, message));
+  private void takeTopRows(Consumer<Optional<TopRun>> onRows) {
+    if (top.isEnabled()) {
+      executor.runBlocking(() -> Optional.of(top.takeRows()), onRows);
+    } else {
+      onRows.accept(Optional.empty());
+    }
+  }
+
+  private void sendAfterRows(Optional<TopRun> topRows, int receiver, ExportMessage message) {
+    Runnable send = () -> channel.send(receiver, message);
+    topRows.ifPresentOrElse(
+        rows -> topTransfer.sendRows(rows, receiver, WorkerTree.ROOT, send), send);
   }
 
   private void prepareOutput() {
-    Arrays.stream(tree.listChildren(worker)).forEach(this::sendTopRows);
+    takeTopRows(this::prepareWithTopRows);
+  }
+
+  private void prepareWithTopRows(Optional<TopRun> topRows) {
     ResultWriter writer = Objects.requireNonNull(arrayWriter);
     boolean writesTopRows = isCreator;
     Set<String> names = Set.copyOf(resultNames);
     List<String> parts = List.copyOf(partLines);
     startStep(
-        ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_PREPARE).addAllPartLines(parts));
+        ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_PREPARE).addAllPartLines(parts),
+        topRows);
     executor.runBlocking(
         () -> {
           if (writesTopRows) {
-            writer.writeTopRows(top);
+            topRows.ifPresent(writer::writeTopRows);
           }
           output.prepareStaging(names, parts);
           return output;
@@ -376,7 +395,8 @@ final class PublishingExportStage extends ResultStage {
 
   private void publishOutput() {
     Set<String> names = Set.copyOf(resultNames);
-    startStep(ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_PUBLISH));
+    startStep(
+        ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_PUBLISH), Optional.empty());
     executor.runBlocking(
         () -> {
           output.publishStaging(names);
@@ -397,12 +417,12 @@ final class PublishingExportStage extends ResultStage {
     }
   }
 
-  private void startStep(ExportMessage.Builder request) {
+  private void startStep(ExportMessage.Builder request, Optional<TopRun> topRows) {
     ExportMessage message = request.addAllResultNames(resultNames).build();
     int[] children = tree.listChildren(worker);
     pendingCount = children.length + 1;
     for (int child : children) {
-      channel.send(child, message);
+      sendAfterRows(topRows, child, message);
     }
   }
 

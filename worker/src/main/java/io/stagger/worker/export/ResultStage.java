@@ -13,8 +13,8 @@ import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.StageContext;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** A stage that writes the {@link ExportTask}s of a committed result. */
@@ -25,25 +25,25 @@ abstract class ResultStage extends RuntimeStage {
   final DecodedBlocks blocks;
   final Channel<ExportMessage> channel;
 
-  /** The highest rows of this worker's tasks, and of those that other workers have sent to it. */
-  final TopRows top;
+  final TopTransfer topTransfer;
+  private final Path spillDirectory;
 
-  ResultStage(StageContext context) {
+  ResultStage(StageContext context, Path spillDirectory) {
     super(context);
     assignment = context.getAssignment();
     worker = topology.getLocalWorker();
     tasks = ExportTask.listTasks(assignment, context.getBlocks());
     blocks = new DecodedBlocks(context.getBlocks(), executor);
     channel = messenger.getChannel(Envelope.Channel.CONTROL);
-    top = createTopRows();
+    topTransfer = new TopTransfer(channel, executor);
+    this.spillDirectory = spillDirectory;
   }
 
   final TopRows createTopRows() {
-    return new TopRows(assignment.getSpec().getExport().getOptionsMap());
+    var top = new TopRows(assignment.getSpec().getExport().getOptionsMap(), spillDirectory);
+    context.closeAfterAttempt(top);
+    return top;
   }
-
-  /** Gets the rows of a task that have entered {@link #top}, before the task's files. */
-  void onTopRowsAdded(List<TopRows.Row> rows) {}
 
   abstract void startExport();
 
@@ -66,22 +66,23 @@ abstract class ResultStage extends RuntimeStage {
     return writer;
   }
 
-  /** {@code onWritten} gets the files of {@code task}, which are not yet durable. */
+  /**
+   * {@code onWritten} gets the files of {@code task}, which are not yet durable. Each of {@code
+   * tops} has its rows by then.
+   */
   final void writeTables(
       ResultWriter writer,
       ExportTask task,
       List<ResultPart> parts,
+      List<TopRows> tops,
       Consumer<List<PendingFile>> onWritten) {
     executor.submitTask(
         TaskExecutor.Priority.NORMAL,
         "write result",
-        () ->
-            Map.entry(
-                writer.addTopRows(top, parts, task.chunk(), task.chunkCount()),
-                writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount())),
-        result -> {
-          onTopRowsAdded(result.getKey());
-          onWritten.accept(result.getValue());
-        });
+        () -> {
+          tops.forEach(top -> writer.addTopRows(top, parts, task.chunk(), task.chunkCount()));
+          return writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount());
+        },
+        onWritten);
   }
 }

@@ -111,7 +111,8 @@ class ExportRelayTest {
               return method.getReturnType() == StageBlocks.class
                   ? blocks
                   : method.invoke(context, arguments);
-            }));
+            }),
+        directory);
   }
 
   /** Counts every holder of a remote block as a peer, since a read may hedge. */

@@ -1,7 +1,9 @@
 package io.stagger.worker.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.MessageLite;
 import io.stagger.api.graph.VertexIds;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart;
@@ -17,16 +19,21 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
+import io.stagger.worker.StageFactory;
 import io.stagger.worker.node.StageHarness;
 import io.stagger.worker.stage.StageContext;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -76,13 +83,13 @@ class ExportStageTest {
             ExportSpec.newBuilder()
                 .setLocation(target.toString())
                 .putOptions("on-workers", "true"));
-    harness.startAttempt(assignment, ExportStage::createStage);
+    harness.startAttempt(assignment, StageFactory::createStage);
     harness.runUntil(
         () -> restartsAfterPublication ? Files.exists(target) : !harness.listCommits().isEmpty());
     assignment.setCheckpoint(harness.listCommits().getFirst().manifest());
     harness.getProcess(0).kill();
 
-    harness.startAttempt(assignment, ExportStage::createStage);
+    harness.startAttempt(assignment, StageFactory::createStage);
     harness.awaitFinalCommit();
 
     assertRanks(target);
@@ -105,13 +112,13 @@ class ExportStageTest {
             ExportSpec.newBuilder()
                 .setLocation(target.toString())
                 .putOptions("publish-shared", "true"));
-    harness.startAttempt(assignment, ExportStage::createStage);
+    harness.startAttempt(assignment, StageFactory::createStage);
     harness.runUntil(
         () -> restartsAfterPublication ? Files.exists(target) : !harness.listCommits().isEmpty());
     harness.getProcess(0).kill();
     harness.startAttempt(
         assignment.setCheckpoint(harness.listCommits().getFirst().manifest()),
-        ExportStage::createStage);
+        StageFactory::createStage);
     harness.awaitFinalCommit();
 
     assertRanks(target);
@@ -131,7 +138,7 @@ class ExportStageTest {
 
     harness.startAttempt(
         createAssignment(harness, spec).setCheckpoint(Manifest.getDefaultInstance()),
-        ExportStage::createStage);
+        StageFactory::createStage);
 
     assertThat(harness.awaitFailure().getMessage()).contains("already exists");
     assertThat(jobFile).content().contains("other");
@@ -170,7 +177,7 @@ class ExportStageTest {
       harness.startAttempt(
           assignment,
           context ->
-              ExportStage.createStage(
+              StageFactory.createStage(
                   replaceLocation(
                       context, directory.resolve("disk-" + context.getWorkerIndex() % 3, "out"))));
       harness.awaitFinalCommit();
@@ -195,7 +202,7 @@ class ExportStageTest {
             .putOptions("publish-shared", "true")
             .putOptions("overwrite", "true");
 
-    harness.startAttempt(createAssignment(harness, spec), ExportStage::createStage);
+    harness.startAttempt(createAssignment(harness, spec), StageFactory::createStage);
 
     assertThat(harness.awaitFailure().getMessage()).contains("marks an output on the workers");
     assertThat(directory.resolve("shared/out/job.json")).content().contains("first");
@@ -206,7 +213,7 @@ class ExportStageTest {
     harness.startAttempt(
         createAssignment(harness, ExportSpec.newBuilder().putOptions("publish-shared", "true")),
         context ->
-            ExportStage.createStage(
+            StageFactory.createStage(
                 replaceLocation(
                     context, directory.resolve("disk-" + context.getWorkerIndex() % 2, "out"))));
     assertThat(harness.awaitFailure().getMessage()).contains("the workers do not share");
@@ -287,7 +294,7 @@ class ExportStageTest {
       harness.startAttempt(
           createAssignment(harness, spec),
           context ->
-              ExportStage.createStage(
+              StageFactory.createStage(
                   replaceLocation(
                       context,
                       directory.resolve("disk-" + context.getWorkerIndex() % diskCount, "out"))));
@@ -296,6 +303,74 @@ class ExportStageTest {
         assertTopRows(directory.resolve("disk-" + disk, "out"));
       }
     }
+  }
+
+  /** The rows of each worker take several messages, and their ids differ only at the end. */
+  @ParameterizedTest
+  @ValueSource(strings = {"staged", "on-workers", "publish-shared"})
+  void topRowsInFlightAreBoundedInBytes(String option) throws IOException {
+    String prefix = "x".repeat(10_000);
+    List<String> ids = IntStream.range(0, ROW_COUNT).mapToObj(id -> prefix + (1000 + id)).toList();
+    Manifest.Builder source = Manifest.newBuilder();
+    for (int block = 0; block < WORKER_COUNT; block++) {
+      int count = ROW_COUNT / WORKER_COUNT;
+      byte[] utf8 =
+          String.join("", ids.subList(block * count, (block + 1) * count)).getBytes(UTF_8);
+      int[] offsets =
+          IntStream.rangeClosed(0, count).map(id -> id * (utf8.length / count)).toArray();
+      ResultPart table =
+          new ResultPart.Table(
+              "ranks", new VertexIds.Text(utf8, offsets), ResultValues.of(new long[count]));
+      source
+          .addEntriesBuilder()
+          .setRole(ResultCodec.ROLE)
+          .setBlock(
+              harness.storeBlock(
+                  ResultCodec.encode(List.of(table)), block, (block + 1) % WORKER_COUNT));
+    }
+    Path target = directory.resolve("out");
+    StagedOutput staged =
+        option.equals("staged") ? StagedOutput.create(target.toString(), false) : null;
+    ExportSpec.Builder spec =
+        ExportSpec.newBuilder()
+            .setLocation(staged == null ? target.toString() : staged.getStagingLocation())
+            .putOptions(option, "true")
+            .putOptions("top", "500");
+    Map<List<Long>, Long> sentBytes = new HashMap<>();
+
+    harness.startAttempt(
+        createAssignment(harness, spec).setSource(source),
+        context -> StageFactory.createStage(countSentBytes(context, sentBytes)));
+    harness.awaitFinalCommit();
+    if (staged != null) {
+      staged.publish(new byte[0]);
+    }
+
+    assertThat(Files.readAllLines(target.resolve("top.tsv")))
+        .isEqualTo(ids.stream().limit(500).map(id -> id + "\t0").toList());
+    assertThat(Collections.max(sentBytes.values())).isBetween(1L, 600_000L);
+  }
+
+  /** Sums the bytes by sender, receiver and time. No reply can arrive within one instant. */
+  private static StageContext countSentBytes(
+      StageContext context, Map<List<Long>, Long> sentBytes) {
+    return (StageContext)
+        Proxy.newProxyInstance(
+            StageContext.class.getClassLoader(),
+            new Class<?>[] {StageContext.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("send")) {
+                sentBytes.merge(
+                    List.of(
+                        (long) context.getWorkerIndex(),
+                        (long) (int) arguments[0],
+                        context.getEventLoop().nanoTime()),
+                    (long) ((MessageLite) arguments[1]).getSerializedSize()
+                        + ((ByteBuffer) arguments[2]).remaining(),
+                    Long::sum);
+              }
+              return method.invoke(context, arguments);
+            });
   }
 
   private static void assertTopRows(Path target) {
@@ -328,7 +403,8 @@ class ExportStageTest {
             new PublishingExportStage(
                 replaceLocation(
                     context,
-                    directory.resolve(diskByWorker.apply(context.getWorkerIndex()), "out"))));
+                    directory.resolve(diskByWorker.apply(context.getWorkerIndex()), "out")),
+                directory));
   }
 
   private static StageContext replaceLocation(StageContext context, Path location) {
@@ -372,7 +448,7 @@ class ExportStageTest {
             ExportSpec.newBuilder()
                 .setLocation(location)
                 .putOptions("top", Integer.toString(TOP_COUNT))),
-        ExportStage::new);
+        StageFactory::createStage);
   }
 
   private static StageAssignment.Builder createAssignment(
