@@ -246,6 +246,71 @@ class JobArgumentsTest {
   }
 
   @Test
+  void everyPathOfARunFileStartsAtItsDirectory() throws IOException {
+    writeFile("seeds.csv", "id,value\n1,1.5\n");
+    writeFile(
+        "paths.toml",
+        """
+        [assign]
+        input = 'points.csv'
+        centroids = 'points.csv'
+        output = 'assigned'
+        [submit]
+        algorithm = 'pagerank'
+        input = 'edges.csv'
+        vertex-values = ['teleport=seeds.csv']
+        output = 'seeded'
+        """);
+
+    assertThat(runOnCluster("run @paths.toml").requireSuccess().at("/jobs/submit/schemas"))
+        .hasSize(2);
+  }
+
+  @Test
+  void aSourceWithoutTargetsIsAVertex() throws IOException {
+    for (String prefix : List.of("", "v")) {
+      writeFile(
+          "lone.adjlist",
+          IntStream.range(0, 15_000)
+              .mapToObj(index -> prefix + index + (index % 3 == 0 ? " " + prefix + "1\n" : "\n"))
+              .collect(Collectors.joining()));
+      String arguments = " --input @lone.adjlist --adjacency-list --output @lone" + prefix;
+
+      JsonNode job = runOnCluster("pagerank" + arguments).requireSuccess();
+
+      assertThat(job.get("vertexCount").asInt()).isEqualTo(15_000);
+      assertThat(job.get("edgeCount").asInt()).isEqualTo(5_000);
+      CommandResult.runCommand(directory, "verify pagerank" + arguments).requireSuccess();
+    }
+  }
+
+  @Test
+  void anAdjacencyListMayHaveNoEdge() throws IOException {
+    writeFile("edgeless.adjlist", "5\n6\n7\n");
+
+    runOnCluster("pagerank --input @edgeless.adjlist --adjacency-list --output @edgeless")
+        .requireSuccess();
+
+    assertUniformRanks("edgeless");
+  }
+
+  @Test
+  void theLatestRoundOfARunningJobIsNotWrittenOnTheWorkers() throws IOException {
+    String jobId =
+        runOnCluster("pagerank --input @edges.csv --rounds 1000000000 --detach")
+            .requireSuccess()
+            .get("id")
+            .asText();
+    try {
+      runOnCluster(
+              "job result %s --round latest --output-on-workers --output @round".formatted(jobId))
+          .requireError(2, "without --output-on-workers");
+    } finally {
+      client.cancelJob(jobId);
+    }
+  }
+
+  @Test
   void aRepeatedRunKeepsAJobThatReadsAnOutputOnTheWorkers() throws IOException {
     writeFile(
         "chain.toml",

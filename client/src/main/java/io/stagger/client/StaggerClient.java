@@ -7,6 +7,7 @@ import io.stagger.client.model.CoordinatorStatus;
 import io.stagger.client.model.DatasetStatus;
 import io.stagger.client.model.EmbeddedApi;
 import io.stagger.client.model.ErrorDetail;
+import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.ListingSubmission;
 import io.stagger.client.model.OutputRecord;
@@ -266,8 +267,16 @@ public final class StaggerClient {
     return runExport(jobId, output, ResultExporter::exportResult);
   }
 
-  /** Like {@link #exportResult}, for the last committed global round of a job in any state. */
+  /**
+   * Like {@link #exportResult}, for the last committed global round of a job in any state. Only a
+   * complete job may have an output on the workers.
+   */
   public JobStatus exportLatestRound(String jobId, JobOutput output) {
+    if (output.isOnWorkers() && getKnownJob(jobId).state() != JobState.COMPLETE) {
+      throw StaggerException.invalidInput(
+          "job %s is not complete, and the workers write only final results; export its latest round without --output-on-workers"
+              .formatted(jobId));
+    }
     return runExport(jobId, output, ResultExporter::exportLatestRound);
   }
 

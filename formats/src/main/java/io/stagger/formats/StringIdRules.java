@@ -22,7 +22,8 @@ public final class StringIdRules {
 
   /** What databases, R, pandas and spreadsheets write for a missing value. */
   private static final Pattern NULL_MARKER =
-      Pattern.compile("\\\\N|NA|N/A|<NA>|NULL|null|NaN|nan|None|#N/A|#[A-Z]+(/0)?[!?]");
+      Pattern.compile(
+          "\\\\{1,2}N|NA|N/A|<NA>|NULL|null|[<(\\[](NULL|null)[>)\\]]|NaN|nan|NaT|None|#N/A|#[A-Z]+(/0)?[!?]");
 
   private static final int MAX_MARKER_LENGTH = "#VALUE!".length();
   private static final Pattern DIGITS = Pattern.compile("\\d+");
@@ -58,7 +59,7 @@ public final class StringIdRules {
   public @Nullable String findDefect(
       byte[] bytes, int start, int length, boolean isQuoted, boolean isAscii) {
     if (length <= MAX_MARKER_LENGTH
-        && "\\Nn<#".indexOf(bytes[start]) >= 0
+        && "\\Nn<([#".indexOf(bytes[start]) >= 0
         && !isQuoted
         && matchesId(NULL_MARKER, bytes, start, length)) {
       return "present (pass --ids string if that is an id)";

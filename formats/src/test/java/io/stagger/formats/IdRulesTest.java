@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.formats.edge.EdgeBatch;
+import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.InputFile;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +151,33 @@ class IdRulesTest {
         .allMatch(row -> row.endsWith("|http://a/0"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet", "json"})
+  void theElementsOfTargetListsDecideTheIdType(String format) throws Exception {
+    Map<String, String> options = Map.of("target-separator", "pipe");
+    InputFile integers = writeEdges(format, "range", "range || '|900'");
+    InputFile strings = writeEdges(format, "range", "'W' || range || '|W900'");
+    InputFile padded = writeEdges(format, "range", "'0' || range || '|0900'");
+
+    assertThat(Stream.of(integers, strings, padded))
+        .map(file ->
+            EdgeReader.resolveSchema(List.of(file), RowShape.EDGE, null, ReadOptions.parse(options))
+                .idType())
+        .containsExactly(IdType.INTEGER, IdType.STRING, IdType.STRING);
+    assertThat(readRows(integers, options)).hasSize(2 * ROW_COUNT).contains("7|7", "7|900");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet", "json"})
+  void aLaterElementWithAnotherSpellingIsAnError(String format) throws Exception {
+    InputFile file =
+        writeQuery(
+            format, "SELECT range AS src, if(range = 1500, '07', '7|8') AS dst FROM range(1501)");
+
+    assertThatThrownBy(() -> readRows(file, Map.of("target-separator", "pipe")))
+        .hasMessageContainingAll("'07'", "--ids string");
+  }
+
   @Test
   void noRuleAppliesToBinaryIds() throws Exception {
     InputFile file = writeEdges("parquet", "unhex('20' || md5(range::VARCHAR))", "unhex('02ff20')");
@@ -180,6 +209,6 @@ class IdRulesTest {
         Statement statement = connection.createStatement()) {
       statement.execute("COPY (%s) TO '%s' (FORMAT %s)".formatted(query, path, format));
     }
-    return createFile("table", Files.readAllBytes(path));
+    return createFile(format.equals("json") ? "table.json" : "table", Files.readAllBytes(path));
   }
 }

@@ -7,6 +7,7 @@ import io.stagger.cli.console.ExitCodes;
 import io.stagger.cli.console.TextFormat;
 import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParseResult;
@@ -103,8 +105,8 @@ public final class RunCommand extends JobHostCommand {
   public Integer call() throws Exception {
     Instant startTime = Instant.now();
     // The file may state the date on which its other values depend.
-    applyDefaults(RunFile.readFile(file, date).runArguments());
-    RunFile content = RunFile.readFile(file, date);
+    applyDefaults(readFile().runArguments());
+    RunFile content = readFile();
     applyDefaults(content.runArguments());
     List<RunStep> steps = new ArrayList<>();
     Map<String, RunStep.ResultIds> resultIdsByRewrittenOutput = new ConcurrentHashMap<>();
@@ -120,6 +122,17 @@ public final class RunCommand extends JobHostCommand {
                     date,
                     resultIdsByRewrittenOutput)));
     return runOnCluster(runners -> runSteps(steps, runners, startTime));
+  }
+
+  private RunFile readFile() throws IOException {
+    return RunFile.readFile(
+        file,
+        date,
+        spec,
+        name ->
+            COMMANDS.containsKey(name)
+                ? CommandSpec.forAnnotatedObject(COMMANDS.get(name).get())
+                : null);
   }
 
   int runSteps(List<RunStep> steps, Supplier<JobRunner> runners, Instant startTime)

@@ -14,9 +14,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 
 /**
  * A TOML file of jobs, as command-line arguments. Top-level keys are options of {@code stagger
@@ -25,24 +28,20 @@ import java.util.stream.Collectors;
  * @param jobs by table name in file order: the command, followed by its options
  */
 record RunFile(List<String> runArguments, Map<String, List<String>> jobs) {
-  private static final Set<String> PATH_KEYS =
-      Set.of(
-          "cluster",
-          "input",
-          "output",
-          "vertices",
-          "teleport",
-          "warm-start",
-          "init",
-          "jar",
-          "attachment",
-          "vertex-values");
+  /** The parameter label of an option whose value, or the value of whose entries, is a location. */
+  private static final Pattern PATH_LABEL = Pattern.compile("(NAME=)?(PATH|FILE|DIR)");
 
   /** The options that take a comma-separated list, and cannot be repeated. */
   private static final Pattern COLUMN_LIST =
       Pattern.compile("(file-option=.*\\.)?(columns|column-names)=");
 
-  static RunFile readFile(Path file, LocalDate date) throws IOException {
+  /** {@code commandSpecs} returns the options of a job's command, or null for an unknown one. */
+  static RunFile readFile(
+      Path file,
+      LocalDate date,
+      CommandSpec runSpec,
+      Function<String, @Nullable CommandSpec> commandSpecs)
+      throws IOException {
     JsonNode root;
     try {
       root = new TomlMapper().readTree(Files.readString(file).replace("{date}", date.toString()));
@@ -54,21 +53,24 @@ record RunFile(List<String> runArguments, Map<String, List<String>> jobs) {
     Map<String, List<String>> jobs = new LinkedHashMap<>();
     root.forEachEntry((name, table) -> {
       if (!table.isObject()) {
-        addArguments(runArguments, file, name, "", table);
+        addArguments(runArguments, name, "", table);
         return;
       }
       List<String> arguments = new ArrayList<>(List.of(table.path("command").asText(name)));
       table
           .propertyStream()
           .filter(entry -> !entry.getKey().equals("command"))
-          .forEach(entry -> addArguments(arguments, file, entry.getKey(), "", entry.getValue()));
-      arguments.replaceAll(argument -> replacePreviousDate(argument, date));
+          .forEach(entry -> addArguments(arguments, entry.getKey(), "", entry.getValue()));
+      CommandSpec spec = commandSpecs.apply(arguments.getFirst());
+      arguments.replaceAll(
+          argument -> replacePreviousDate(resolveArgument(file, spec, argument), date));
       jobs.put(name, arguments);
     });
     if (jobs.isEmpty()) {
       throw StaggerException.invalidInput(file + " has no job table, such as [pagerank]");
     }
-    runArguments.replaceAll(argument -> replacePreviousDate(argument, date));
+    runArguments.replaceAll(
+        argument -> replacePreviousDate(resolveArgument(file, runSpec, argument), date));
     return new RunFile(runArguments, jobs);
   }
 
@@ -81,6 +83,20 @@ record RunFile(List<String> runArguments, Map<String, List<String>> jobs) {
     return isDatedWarmStart(argument)
         ? argument
         : argument.replace(NightSearch.PREVIOUS_DATE, date.minusDays(1).toString());
+  }
+
+  /** Resolves the value of {@code argument} against {@code file} if its option takes a path. */
+  private static String resolveArgument(Path file, @Nullable CommandSpec spec, String argument) {
+    OptionSpec option = spec == null ? null : spec.optionsMap().get(argument.split("=", 2)[0]);
+    if (option == null || !PATH_LABEL.matcher(option.paramLabel()).matches()) {
+      return argument;
+    }
+    int partCount = option.typeInfo().isMap() ? 3 : 2;
+    String[] parts = argument.split("=", partCount);
+    if (parts.length == partCount && !FileAccess.isS3Location(parts[partCount - 1])) {
+      parts[partCount - 1] = resolvePath(file, parts[partCount - 1]);
+    }
+    return String.join("=", parts);
   }
 
   private static String resolvePath(Path file, String text) {
@@ -97,23 +113,18 @@ record RunFile(List<String> runArguments, Map<String, List<String>> jobs) {
   }
 
   private static void addArguments(
-      List<String> arguments, Path file, String key, String prefix, JsonNode value) {
+      List<String> arguments, String key, String prefix, JsonNode value) {
     if (value.isObject()) {
       // TOML reads a dotted name, such as teleport.columns, as nested tables.
       value.forEachEntry((name, element) ->
-          addArguments(
-              arguments, file, key, prefix + name + (element.isObject() ? "." : "="), element));
+          addArguments(arguments, key, prefix + name + (element.isObject() ? "." : "="), element));
     } else if (value.isArray() && COLUMN_LIST.matcher(key + "=" + prefix).matches()) {
       String names = value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","));
       arguments.add("--" + key + "=" + prefix + names);
     } else if (value.isArray()) {
-      value.forEach(element -> addArguments(arguments, file, key, prefix, element));
+      value.forEach(element -> addArguments(arguments, key, prefix, element));
     } else {
-      String text = value.asText();
-      if (PATH_KEYS.contains(key) && !FileAccess.isS3Location(text)) {
-        text = resolvePath(file, text);
-      }
-      arguments.add("--" + key + "=" + prefix + text);
+      arguments.add("--" + key + "=" + prefix + value.asText());
     }
   }
 }

@@ -4,6 +4,7 @@ import io.stagger.formats.IdSigns;
 import io.stagger.formats.IdSink;
 import io.stagger.formats.UnmatchedIdException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable buffer of rows, small enough to stay in the CPU cache. */
 public final class EdgeBatch implements IdSink {
@@ -44,6 +45,7 @@ public final class EdgeBatch implements IdSink {
   public long unmatchedRowCount;
 
   private int textIdCount;
+  private @Nullable EdgeBatch loneSources;
 
   /** The signs of the ids of the incomplete row, which count only once it is complete. */
   private final IdSigns[] rowSigns = {IdSigns.NONE, IdSigns.NONE};
@@ -51,10 +53,37 @@ public final class EdgeBatch implements IdSink {
   public void clear() {
     count = 0;
     textIdCount = 0;
+    if (loneSources != null) {
+      loneSources.clear();
+    }
   }
 
   public boolean isFull() {
-    return count == CAPACITY || textOffsets[textIdCount] >= TARGET_TEXT_BYTES;
+    return count == CAPACITY
+        || textOffsets[textIdCount] >= TARGET_TEXT_BYTES
+        || (loneSources != null && loneSources.isFull());
+  }
+
+  /**
+   * Returns the sources that an adjacency list names without targets, as rows of {@link
+   * RowShape#VERTEX}, or null if the last read found none.
+   */
+  public @Nullable EdgeBatch findLoneSources() {
+    return loneSources == null || loneSources.count == 0 ? null : loneSources;
+  }
+
+  public EdgeBatch getOrCreateLoneSources() {
+    if (loneSources == null) {
+      loneSources = new EdgeBatch();
+    }
+    return loneSources;
+  }
+
+  /** Makes the id valid that {@link #getOrCreateLoneSources} has received. */
+  public void completeLoneSource() {
+    EdgeBatch vertices = getOrCreateLoneSources();
+    vertices.completeRow();
+    idSigns = idSigns.merge(vertices.idSigns);
   }
 
   /** Returns the largest integer id of the rows, which are edges, or 0 if none is positive. */

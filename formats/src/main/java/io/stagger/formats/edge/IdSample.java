@@ -5,15 +5,23 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.StringIdRules;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Checks that the string ids of a file's first rows are ids, and not lists or literals. */
 public final class IdSample {
-  /** A list, a string literal, a formula or a part of a tuple. */
+  /** A list, a string literal, a formula, a call with a literal, or an object of Python. */
   private static final Pattern LITERAL =
-      Pattern.compile("[\\[{].*[\\]}]|[ub]?'.*'|=\".*\"|\\([^)]*");
+      Pattern.compile(
+          "[\\[{].*[\\]}]|[ub]?'.*'|=\".*\"|[\\w.]++\\((-?[\\d.]+|'.*')\\)|<.* at 0x\\p{XDigit}+>");
+
+  /** What remains of a line's syntax: an open bracket, or a separator such as {@code ->}. */
+  private static final Pattern FRAGMENT = Pattern.compile(".*[(\\[{][^()\\[\\]{}]*+|[-=:;|<>]++");
+
+  /** An id with a value, as in {@code 7:0.5}. Group 1 is the id. */
+  private static final Pattern ID_AND_VALUE = Pattern.compile("([^:]++):[-+\\d.eE]++");
 
   private static final Pattern INTEGRAL_FLOAT = Pattern.compile("-?\\d+\\.0");
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;| \\x02]+");
@@ -32,9 +40,9 @@ public final class IdSample {
     for (int idIndex = 0; idIndex < columns.length; idIndex++) {
       List<String> fields = ids.get(idIndex);
       String column = "column " + (columns[idIndex] + 1);
-      List<String> literals = fields.stream().filter(LITERAL.asMatchPredicate()).toList();
       List<String> floats = fields.stream().filter(INTEGRAL_FLOAT.asMatchPredicate()).toList();
       Set<String> otherIds = Set.copyOf(ids.get(columns.length - 1 - idIndex));
+      List<String> literals = findLiterals(fields, otherIds);
       List<String> lists =
           findLists(idIndex == 1 ? splitTargets(fields, options) : fields, otherIds);
       if (2 * floats.size() > fields.size()) {
@@ -45,7 +53,8 @@ public final class IdSample {
             "%s holds integers that became floats, such as %s; pass --ids integer to read them as integers, or --ids string if those are the ids"
                 .formatted(column, StringIdRules.quoteId(floats.getFirst())));
       }
-      if (2 * literals.size() > fields.size()) {
+      // A row with many targets may have only one fragment.
+      if (2 * literals.size() > Math.min(fields.size(), Math.max(1, ids.getFirst().size()))) {
         throw head.createError(describeLiterals(column, literals.getFirst()));
       }
       if (4 * lists.size() > Math.max(4, fields.size())
@@ -58,6 +67,20 @@ public final class IdSample {
                 : describeLiterals(column, list));
       }
     }
+  }
+
+  private static List<String> findLiterals(List<String> fields, Set<String> otherIds) {
+    Set<String> otherForms = listForms(otherIds);
+    return fields.stream()
+        .filter(field -> {
+          Matcher pair = ID_AND_VALUE.matcher(field);
+          return LITERAL.matcher(field).matches()
+              || FRAGMENT.matcher(field).matches()
+              || (pair.matches()
+                  && otherForms.contains(maskNumbers(pair.group(1)))
+                  && !otherForms.contains(maskNumbers(field)));
+        })
+        .toList();
   }
 
   private static String describeLiterals(String column, String example) {
@@ -82,8 +105,7 @@ public final class IdSample {
    */
   private static List<String> findLists(List<String> fields, Set<String> otherIds) {
     boolean mayHoldLists = otherIds.stream().noneMatch(LIST_SEPARATOR.asPredicate());
-    Set<String> otherForms =
-        otherIds.stream().map(IdSample::maskNumbers).collect(Collectors.toSet());
+    Set<String> otherForms = listForms(otherIds);
     return fields.stream()
         .filter(field -> {
           List<String> elements = List.of(LIST_SEPARATOR.split(field.strip()));
@@ -97,6 +119,10 @@ public final class IdSample {
                           .allMatch(otherForms::contains)));
         })
         .toList();
+  }
+
+  private static Set<String> listForms(Set<String> ids) {
+    return ids.stream().map(IdSample::maskNumbers).collect(Collectors.toSet());
   }
 
   private static String maskNumbers(String id) {

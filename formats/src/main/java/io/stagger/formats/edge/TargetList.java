@@ -1,8 +1,14 @@
 package io.stagger.formats.edge;
 
+import io.stagger.formats.Column;
+import io.stagger.formats.FileHead;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.text.Numbers;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +31,30 @@ public final class TargetList {
   public static @Nullable TargetList of(RowShape shape, ReadOptions options) {
     Character separator = options.targetSeparator();
     return separator == null || shape.getIdCount() < 2 ? null : new TargetList(separator);
+  }
+
+  /** Returns the kind of the targets in {@code fields}, as if each had a field of its own. */
+  public static Column.Kind classifyTargets(List<String> fields, ReadOptions options) {
+    return Numbers.classifyTexts(IdSample.splitTargets(fields, options));
+  }
+
+  /**
+   * Returns {@code head} of a format with declared types, in which lists need a column of strings.
+   * That column holds integers if the targets in the fields that {@code sampler} returns for it do.
+   */
+  public static FileHead resolveTargetKind(
+      FileHead head, RowShape shape, ReadOptions options, IntFunction<List<String>> sampler) {
+    if (of(shape, options) == null || head.isEmpty()) {
+      return head;
+    }
+    int index = EdgeColumns.resolveSchema(head, shape, null, options).selection().get(1);
+    List<Column> columns = new ArrayList<>(head.columns());
+    Column target = columns.get(index);
+    if (target.kind() == Column.Kind.TEXT
+        && classifyTargets(sampler.apply(index), options) == Column.Kind.INTEGER) {
+      columns.set(index, Column.of(target.name(), Column.Kind.INTEGER, target.role()));
+    }
+    return new FileHead(head.fileName(), head.evidence(), head.header(), columns);
   }
 
   /** Returns the option that divides {@code list} at its first separator. */

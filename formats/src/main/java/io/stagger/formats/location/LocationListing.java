@@ -24,7 +24,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +62,7 @@ public final class LocationListing {
         store.listFiles(root, new NameFilter(glob, onHiddenPath, onDirectory)).stream()
             .sorted(Comparator.comparing(InputFile::name))
             .toList();
-    found = removeDatasetStates(found);
+    found = HuggingFaceFiles.selectShards(found);
     new UnfinishedWrites(store, root, found).checkHiddenPaths(hiddenPaths);
     for (Path path : hiddenPaths) {
       if (NameFilter.isManifest(path)) {
@@ -88,19 +87,6 @@ public final class LocationListing {
     }
     ShardNames.checkNoCompressedCopy(found.stream().map(InputFile::name).toList());
     files = found;
-  }
-
-  /**
-   * Removes the {@code state.json} that Hugging Face's {@code save_to_disk} puts beside its shards.
-   */
-  private static List<InputFile> removeDatasetStates(List<InputFile> files) {
-    Set<String> stateNames =
-        files.stream()
-            .map(InputFile::name)
-            .filter(name -> name.endsWith(".arrow"))
-            .map(name -> name.substring(0, name.lastIndexOf('/') + 1) + "state.json")
-            .collect(Collectors.toSet());
-    return files.stream().filter(file -> !stateNames.contains(file.name())).toList();
   }
 
   /** Returns the location without its glob. */

@@ -6,6 +6,7 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeFormat;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.edge.TargetList;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.point.PointFormat;
 import io.stagger.formats.point.RowDecoder;
@@ -46,7 +47,16 @@ public final class ParquetFormat implements EdgeFormat, PointFormat {
 
   @Override
   public FileHead readEdgeHead(OpenSplit file, RowShape shape, ReadOptions options) {
-    return ParquetTable.translateErrors(file, () -> new ParquetTable(file).createHead(options));
+    return ParquetTable.translateErrors(
+        file,
+        () -> {
+          var table = new ParquetTable(file);
+          return TargetList.resolveTargetKind(
+              table.createHead(options),
+              shape,
+              options,
+              field -> ParquetIdColumn.readSample(table, field));
+        });
   }
 
   @Override

@@ -40,13 +40,17 @@ final class ParquetIdColumn {
     this.table = table;
     this.idType = idType;
     this.options = options;
+    boolean isJoinedList = isTarget && options.targetSeparator() != null;
     column =
         table.openIdColumn(
             field,
-            idType == IdType.STRING || options.idType() != null || options.isWarmStart(),
-            /* allowsLists= */ isTarget && options.targetSeparator() == null);
+            idType == IdType.STRING
+                || options.idType() != null
+                || options.isWarmStart()
+                || isJoinedList,
+            /* allowsLists= */ isTarget && !isJoinedList);
     hasText = column.getLeaf().getKind() == Column.Kind.TEXT;
-    List<String> sample = idType == IdType.STRING ? readSample(field) : List.of();
+    List<String> sample = idType == IdType.STRING ? readSample(table, field) : List.of();
     // Some writers annotate no string, so only the content tells text from binary hashes.
     boolean isBinary =
         column.getLeaf().getTypeName().equals("BYTE_ARRAY")
@@ -63,12 +67,15 @@ final class ParquetIdColumn {
   }
 
   /** Every split reads the first rows of the file, so that all apply the same rules. */
-  private List<String> readSample(int field) {
+  static List<String> readSample(ParquetTable table, int field) {
     ParquetTable copy = table.copyWholeTable();
     ParquetColumn values = copy.openLeaves(field).getFirst();
     List<String> ids = new ArrayList<>();
-    boolean isInteger = column.getLeaf().getKind() == Column.Kind.INTEGER;
-    int rowCount = table.getRowCount() > 0 && (hasText || isInteger) ? SAMPLE_ROW_COUNT : 0;
+    Column.Kind kind = values.getLeaf().getKind();
+    int rowCount =
+        table.getRowCount() > 0 && (kind == Column.Kind.TEXT || kind == Column.Kind.INTEGER)
+            ? SAMPLE_ROW_COUNT
+            : 0;
     boolean isInList = false;
     for (int row = 0; row < rowCount && (isInList || copy.startRow()); row++) {
       if (!values.isNull()) {
@@ -151,15 +158,22 @@ final class ParquetIdColumn {
     }
   }
 
-  /** A warm start may come from a graph of strings, in which {@code 07} is not {@code 7}. */
+  /**
+   * Another spelling, such as {@code 07}, needs {@code --ids integer}. A warm start may come from a
+   * graph of strings, in which it is another id.
+   */
   private BigInteger parseInteger(String text) {
     Optional<BigInteger> id =
         Numbers.parseDecimalId(text)
-            .filter(value -> !options.isWarmStart() || value.toString().equals(text));
+            .filter(value ->
+                value.toString().equals(text)
+                    || (options.idType() != null && !options.isWarmStart()));
     return id.orElseThrow(() ->
         options.isWarmStart()
             ? new UnmatchedIdException()
-            : column.createValueError(StringIdRules.quoteId(text), "an integer of 64 bits"));
+            : column.createValueError(
+                StringIdRules.quoteId(text),
+                "an integer of 64 bits (pass --ids string for other ids)"));
   }
 
   private static boolean isBlank(byte character) {

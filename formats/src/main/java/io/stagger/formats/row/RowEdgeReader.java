@@ -67,6 +67,9 @@ public final class RowEdgeReader implements EdgeReader {
           break;
         } else if (hasListColumn) {
           targets = listTargets(source.getValue(columns[1])).iterator();
+          if (!targets.hasNext() && source.declaresSources()) {
+            appendLoneSource(batch);
+          }
         } else {
           appendRow(idColumns.length == 2 ? source.getValue(columns[1]) : null, batch);
         }
@@ -79,7 +82,12 @@ public final class RowEdgeReader implements EdgeReader {
         }
       }
     }
-    return batch.count > 0;
+    return batch.count > 0 || batch.findLoneSources() != null;
+  }
+
+  private void appendLoneSource(EdgeBatch batch) {
+    idColumns[0].readId(source.getValue(columns[0]), 0, batch.getOrCreateLoneSources());
+    batch.completeLoneSource();
   }
 
   private List<? extends @Nullable Object> listTargets(@Nullable Object value) {

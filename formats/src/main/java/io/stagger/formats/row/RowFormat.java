@@ -6,6 +6,7 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.EdgeFormat;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.edge.TargetList;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.point.PointFormat;
 import io.stagger.formats.point.RowDecoder;
@@ -18,7 +19,9 @@ public abstract class RowFormat implements EdgeFormat, PointFormat {
 
   @Override
   public FileHead readEdgeHead(OpenSplit file, RowShape shape, ReadOptions options) {
-    return openRows(file).getHead();
+    RowSource source = openRows(file);
+    return TargetList.resolveTargetKind(
+        source.getHead(), shape, options, column -> RowIdColumn.readSample(source, column));
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.stagger.formats.text.Numbers;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the values of one column to ids, and applies the {@link StringIdRules} to strings. */
@@ -31,17 +32,17 @@ final class RowIdColumn {
     this.idType = idType;
     this.options = options;
     boolean checksIds = idType == IdType.STRING && options.checksTextIds();
-    sampleIds =
-        !checksIds
-            ? List.of()
-            : source.sampleColumn(column).stream()
-                .flatMap(value -> RowValues.listElements(value).stream())
-                .map(value ->
-                    value instanceof byte[] bytes
-                        ? new String(bytes, UTF_8)
-                        : String.valueOf(value))
-                .toList();
+    sampleIds = checksIds ? readSample(source, column) : List.of();
     rules = checksIds ? new StringIdRules(sampleIds, options) : null;
+  }
+
+  /** Returns the values of {@code column} in the first rows as text, without the nulls. */
+  static List<String> readSample(RowSource source, int column) {
+    return source.sampleColumn(column).stream()
+        .flatMap(value -> RowValues.listElements(value).stream())
+        .filter(Objects::nonNull)
+        .map(value -> value instanceof byte[] bytes ? new String(bytes, UTF_8) : value.toString())
+        .toList();
   }
 
   /** Returns the ids of the file's first rows, or an empty list if no rule applies to them. */

@@ -22,6 +22,11 @@ public interface RowSource {
   /** Returns the values of {@code column} in the first rows of the file. */
   List<@Nullable Object> sampleColumn(int column);
 
+  /** Returns whether a row with an empty list of targets makes its source a vertex. */
+  default boolean declaresSources() {
+    return false;
+  }
+
   /** States the columns that {@link #getValue} may be called for. Call it before the first row. */
   default void selectColumns(List<Integer> columns) {}
 

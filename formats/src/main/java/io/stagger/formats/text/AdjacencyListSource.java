@@ -1,5 +1,7 @@
 package io.stagger.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stagger.api.StaggerException;
 import io.stagger.formats.ColumnNames;
 import io.stagger.formats.FileHead;
@@ -11,6 +13,7 @@ import io.stagger.formats.row.RowSource;
 import io.stagger.formats.row.RowValues;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,7 @@ final class AdjacencyListSource implements RowSource {
   private final ReadOptions options;
   private final List<@Nullable Object> sampleSources;
   private final List<@Nullable Object> sampleTargets;
+  private final List<String> leadingComments;
   private final FileHead head;
   private final LineBuffer lines;
   private final Fields fields;
@@ -31,6 +35,8 @@ final class AdjacencyListSource implements RowSource {
   AdjacencyListSource(OpenSplit split, ReadOptions options) {
     this.options = options;
     var sample = new TextSample(split, options, SAMPLE_LINE_COUNT);
+    sample.checkFormatIsSupported(/* holdsPoints= */ false);
+    leadingComments = sample.listLeadingComments();
     Dialect dialect = sample.detectDialect(2);
     List<Fields> firstRows = sample.splitRows(dialect);
     boolean hasHeader = Boolean.TRUE.equals(options.hasHeader()) && !firstRows.isEmpty();
@@ -109,6 +115,11 @@ final class AdjacencyListSource implements RowSource {
   }
 
   @Override
+  public boolean declaresSources() {
+    return true;
+  }
+
+  @Override
   public void selectColumns(List<Integer> columns) {
     lines.declareSequentialRange();
   }
@@ -119,6 +130,9 @@ final class AdjacencyListSource implements RowSource {
       rowPosition = lines.getFilePosition();
       int start = lines.getPosition();
       boolean isComment = RowCursor.isComment(fields, lines, options);
+      if (isComment) {
+        checkNoLglSection(start);
+      }
       int next = fields.splitLine(lines.getBytes(), start);
       lines.setPosition(next < 0 ? lines.findNextLine(start) : next);
       if (isComment) {
@@ -142,7 +156,7 @@ final class AdjacencyListSource implements RowSource {
     return false;
   }
 
-  /** A line without targets adds no edge, so nothing else would notice another delimiter in it. */
+  /** A line with another delimiter would pass as one id without targets. */
   private void checkLoneSource() {
     if (fields.getTrimmedCount() == 1
         && !fields.isQuoted(0)
@@ -151,6 +165,16 @@ final class AdjacencyListSource implements RowSource {
       throw createRowError(
           "the line %s may have another delimiter than the first lines; use one delimiter, and pass %s if an id contains another"
               .formatted(fields.quoteField(0), options.formatOption("delimiter", "NAME")));
+    }
+  }
+
+  private void checkNoLglSection(int lineStart) {
+    String comment =
+        new String(lines.getBytes(), lineStart, lines.findNextLine(lineStart) - lineStart, UTF_8);
+    Optional<String> problem =
+        UnsupportedText.describeLglSection(comment.strip(), leadingComments, options);
+    if (problem.isPresent()) {
+      throw createRowError(problem.get());
     }
   }
 

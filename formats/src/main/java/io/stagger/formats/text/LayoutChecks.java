@@ -9,6 +9,7 @@ import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.text.HeaderDetector.Verdict;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,14 @@ record LayoutChecks(
     ReadOptions options,
     List<Fields> rows,
     Verdict verdict) {
+  /** The names of column types in SQL, ClickHouse, pandas, Arrow and R. */
+  private static final Pattern TYPE_NAME =
+      Pattern.compile(
+          "(?i)<(chr|int|dbl|fct)>|(nullable|lowcardinality|(fixed|large_)?string|str|utf8|text|object"
+              + "|n?(var)?char2?|character( varying)?|category|uuid|bool(ean)?|date(time)?\\d*|timestamp"
+              + "|u?(big|small|tiny)?int(eger)?\\d*|long|float\\d*|double|real|number|numeric|decimal)"
+              + "([(\\[].*[)\\]])?");
+
   void checkAll() {
     checkPreamble();
     checkNoTitle();
@@ -159,25 +168,36 @@ record LayoutChecks(
 
   /** Throws if the second row has the types of the columns, or a second level of their names. */
   private void checkNoSecondHeader() {
-    if (verdict != Verdict.HEADER || rows.size() < 3 || rows.get(1).getTrimmedCount() < 2) {
-      return;
-    }
-    Fields second = rows.get(1);
-    long distinctCount = second.listTexts().stream().distinct().count();
-    boolean hasNames =
-        shape == null
-            ? distinctCount == second.getTrimmedCount()
-                && layout.createEvidence(1).hasOnlyIntegers()
-            : distinctCount == 1
-                && Numbers.classifyField(second, 0) == Column.Kind.TEXT
-                && options.checksTextIds()
-                && layout.createEvidence(1).isIsolated();
-    if (hasNames
+    if (verdict == Verdict.HEADER
+        && rows.size() > 1
         && options.schema() != null
-        && options.schema().head().fileName().equals(file.getName())) {
+        && (hasTypeNames(rows.get(1), options.schema())
+            || (options.schema().head().fileName().equals(file.getName()) && hasSecondNames()))) {
       throw file.createError(
           "the second row, which starts with %s, looks like a header too; remove it, or put '# ' before the header if it is data"
-              .formatted(second.quoteField(0)));
+              .formatted(rows.get(1).quoteField(0)));
     }
+  }
+
+  /** Among numbers, such a row is a bad row that may be skipped. */
+  private boolean hasTypeNames(Fields row, InputSchema schema) {
+    boolean mayBeValid = schema.idType() == IdType.STRING && shape != null && !shape.hasValue();
+    return (mayBeValid || options.maxBadRowCount() == 0)
+        && 2 * row.listTexts().stream().filter(TYPE_NAME.asMatchPredicate()).count()
+            > row.getTrimmedCount();
+  }
+
+  private boolean hasSecondNames() {
+    Fields second = rows.get(1);
+    if (rows.size() < 3 || second.getTrimmedCount() < 2) {
+      return false;
+    }
+    long distinctCount = second.listTexts().stream().distinct().count();
+    return shape == null
+        ? distinctCount == second.getTrimmedCount() && layout.createEvidence(1).hasOnlyIntegers()
+        : distinctCount == 1
+            && Numbers.classifyField(second, 0) == Column.Kind.TEXT
+            && options.checksTextIds()
+            && layout.createEvidence(1).isIsolated();
   }
 }

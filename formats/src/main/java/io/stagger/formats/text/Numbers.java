@@ -1,6 +1,8 @@
 package io.stagger.formats.text;
 
 import io.stagger.formats.Column;
+import io.stagger.formats.Delimiter;
+import io.stagger.formats.Quoting;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.EnumSet;
@@ -14,7 +16,7 @@ import java.util.regex.Pattern;
 /** Classifies the text of a field. */
 public final class Numbers {
   private static final Set<String> MISSING_VALUES =
-      Set.of("", "{}", "\\n", "na", "n/a", "<na>", "nan", "none", "null");
+      Set.of("", "{}", "\\n", "\\\\n", "na", "n/a", "<na>", "nan", "none", "null");
   private static final Pattern DECIMAL_ID =
       Pattern.compile("[+-]?(?!\\d{1,3}\\.000$)\\d{1,40}(\\.\\d{1,20})?([eE]\\+?\\d{1,2})?");
 
@@ -64,6 +66,12 @@ public final class Numbers {
       }
     }
     return textMargin > 0 ? Column.Kind.TEXT : Column.Kind.EMPTY;
+  }
+
+  /** Like {@link #classifyColumn}, for the decoded fields of one column. */
+  public static Column.Kind classifyTexts(List<String> texts) {
+    var dialect = new Dialect(Delimiter.TAB, Quoting.NONE, false);
+    return classifyColumn(texts.stream().map(text -> Fields.splitText(dialect, text)).toList(), 0);
   }
 
   /** Returns the length of a column of digits if all rows have it and one starts with 0; else 0. */

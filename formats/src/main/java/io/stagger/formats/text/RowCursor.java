@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -229,6 +230,11 @@ final class RowCursor {
   private void checkComment(String comment) {
     if (options.hasComments() != null || fields.getCount() == 0) {
       return;
+    }
+    Optional<String> problem =
+        UnsupportedText.describeLglSection(comment, leadingComments, options);
+    if (problem.isPresent() && shape != null && shape.getIdCount() == 2) {
+      throw createError(problem.get());
     }
     String first = fields.getText(0);
     boolean mayBeId =

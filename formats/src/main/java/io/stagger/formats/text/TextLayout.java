@@ -4,6 +4,7 @@ import io.stagger.formats.Column;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.edge.TargetList;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.text.HeaderDetector.Verdict;
 import java.util.ArrayList;
@@ -303,7 +304,11 @@ final class TextLayout {
 
   private Column describeColumn(List<Fields> dataRows, int index, List<String> names) {
     String name = names.isEmpty() ? "" : names.get(index);
-    Column.Kind kind = Numbers.classifyColumn(dataRows, index);
+    // The names of all columns decide later which one has the targets.
+    Column.Kind kind =
+        shape != null && TargetList.of(shape, options) != null
+            ? TargetList.classifyTargets(TextIdColumn.listIds(dataRows, index), options)
+            : Numbers.classifyColumn(dataRows, index);
     boolean isRowIndex =
         names.size() > 1 && ((index == 0 && name.isEmpty()) || name.startsWith("Unnamed: 0"));
     Column.Role role = isRowIndex ? Column.Role.ROW_INDEX : Column.Role.DATA;

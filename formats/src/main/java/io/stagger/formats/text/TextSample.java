@@ -170,27 +170,8 @@ final class TextSample {
 
   /** Rejects the text formats whose lines are not rows of columns. */
   void checkFormatIsSupported(boolean holdsPoints) {
-    List<String> texts = lines.stream().limit(2).map(Line::getText).toList();
-    if (!holdsPoints
-        && options.columns().isEmpty()
-        && !texts.isEmpty()
-        && texts.getFirst().matches("[cp](\\s.*)?")
-        && lines.stream()
-            .map(Line::getText)
-            .dropWhile(text -> text.matches("c(\\s.*)?"))
-            .limit(1)
-            .anyMatch(text -> text.matches("p\\s+(sp|edges?|col|max|min|tw)\\s+\\d+\\s+\\d+"))) {
-      throw file.createError(
-          "the file is in the DIMACS format, which is not supported; keep only the lines of edges, without their leading 'a' or 'e'");
-    }
-    if (holdsPoints
-        && options.columns().isEmpty()
-        && !texts.isEmpty()
-        && texts.stream()
-            .allMatch(text -> text.matches("[-+\\d.,eE]++(?:\\s++(?:\\d++|qid):[-+\\d.eE]++)++"))) {
-      throw file.createError(
-          "the file is in the LIBSVM format, which is not supported; save the points as a dense .npy array");
-    }
+    UnsupportedText.checkFormat(
+        file, lines.stream().map(Line::getText).toList(), holdsPoints, options);
   }
 
   /** Returns the order and the entry count of a Matrix Market file, or else an empty list. */

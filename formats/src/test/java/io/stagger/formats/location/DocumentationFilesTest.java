@@ -24,6 +24,8 @@ class DocumentationFilesTest {
       Files.createDirectories(directory.resolve(name).getParent());
       Files.writeString(directory.resolve(name), "1 2");
     }
+    Files.writeString(
+        directory.resolve("a/state.json"), "{\"_data_files\": [{\"filename\": \"data.arrow\"}]}");
     FileAccess files = FileAccess.createUnrestricted();
     assertThat(files.listFiles(directory.toString()))
         .map(file -> directory.relativize(Path.of(file.name())).toString())

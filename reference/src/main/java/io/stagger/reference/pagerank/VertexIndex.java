@@ -104,6 +104,10 @@ final class VertexIndex {
                     : -1;
             consumer.acceptRow(source, target, batch.values[row]);
           }
+          EdgeBatch loneSources = batch.findLoneSources();
+          for (int row = 0; loneSources != null && row < loneSources.count; row++) {
+            findIndex(loneSources, loneSources.sources[row], row, addsIds);
+          }
         }
       }
     }

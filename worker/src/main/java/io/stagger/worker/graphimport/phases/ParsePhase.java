@@ -125,6 +125,7 @@ final class ParsePhase implements Phase {
     private int segmentCount;
     private long segmentBytes;
     private long rowCount;
+    private long edgeCount;
     private long sourceCount;
     private long pageTextBytes;
     private long rowTextBytes;
@@ -150,6 +151,7 @@ final class ParsePhase implements Phase {
       }
       return new SplitSummary(
               rowCount,
+              edgeCount,
               segmentCount,
               hasSortedPages ? segmentBounds.toLongArray() : new long[0],
               router.getSegmentCount(),
@@ -165,25 +167,40 @@ final class ParsePhase implements Phase {
     private void encodeRows(EdgeBatch batch) {
       boolean hasEdges = kind == SplitKind.EDGES;
       PageBuffer page = new PageBuffer(settings.textIds(), settings.weighted(), hasEdges);
+      PageBuffer vertexPage = null;
       while (context.readRows(batch)) {
-        if (settings.textIds()) {
-          long textBytes = batch.textOffsets[hasEdges ? 2 * batch.count : batch.count];
-          rowTextBytes += hasEdges && settings.undirected() ? 2 * textBytes : textBytes;
-        }
-        for (int row = 0; row < batch.count; ) {
-          row = page.addRows(batch, row);
-          if (page.isFull()) {
-            flushPage(page);
+        addRows(batch, page, hasEdges);
+        EdgeBatch loneSources = batch.findLoneSources();
+        if (loneSources != null) {
+          if (vertexPage == null) {
+            vertexPage = new PageBuffer(settings.textIds(), settings.weighted(), false);
           }
+          addRows(loneSources, vertexPage, false);
         }
       }
-      flushPage(page);
+      flushPage(page, hasEdges);
+      if (vertexPage != null) {
+        flushPage(vertexPage, false);
+      }
       router.flushSegment();
     }
 
-    private void flushPage(PageBuffer page) {
+    private void addRows(EdgeBatch batch, PageBuffer page, boolean hasEdges) {
+      if (settings.textIds()) {
+        long textBytes = batch.textOffsets[hasEdges ? 2 * batch.count : batch.count];
+        rowTextBytes += hasEdges && settings.undirected() ? 2 * textBytes : textBytes;
+      }
+      for (int row = 0; row < batch.count; ) {
+        row = page.addRows(batch, row);
+        if (page.isFull()) {
+          flushPage(page, hasEdges);
+        }
+      }
+    }
+
+    private void flushPage(PageBuffer page, boolean hasEdges) {
       writePage(page);
-      if (kind == SplitKind.EDGES && settings.undirected()) {
+      if (hasEdges && settings.undirected()) {
         // Reversed edges have scattered sources, so they get a page of their own.
         page.reverseEdges();
         writePage(page);
@@ -200,6 +217,7 @@ final class ParsePhase implements Phase {
           RangePlanner.estimateMemoryBytes(
               settings, page.getRowCount(), pageSourceCount, page.getTextBytes());
       rowCount += page.getRowCount();
+      edgeCount += page.runs.getEdgeCount();
       sourceCount += pageSourceCount;
       pageTextBytes += page.getTextBytes();
       sampler.samplePage(page, memoryBytes);

@@ -77,7 +77,7 @@ record RangePlan(
   }
 
   boolean isEmpty() {
-    return edgeCount == 0 && countRows(SplitKind.VERTICES) == 0;
+    return countRows(SplitKind.EDGES) == 0 && countRows(SplitKind.VERTICES) == 0;
   }
 
   long countRows(SplitKind kind) {

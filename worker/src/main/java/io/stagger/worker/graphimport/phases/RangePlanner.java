@@ -137,7 +137,7 @@ final class RangePlanner {
     long edgeCount = 0;
     IdSigns signs = IdSigns.NONE;
     for (int split = 0; split < splits.size(); split++) {
-      edgeCount += getKind(split) == SplitKind.EDGES ? splits.get(split).rowCount() : 0;
+      edgeCount += splits.get(split).edgeCount();
       signs =
           getKind(split) == SplitKind.ORDER_HINTS ? signs : signs.merge(splits.get(split).signs());
     }

@@ -11,7 +11,8 @@ import java.util.List;
 /**
  * What a parse task counted.
  *
- * @param rowCount the stored edges, or the rows of a split without edges
+ * @param rowCount the stored edges, and the rows with one id
+ * @param edgeCount the stored edges
  * @param segmentCount the number of partitions that it wrote, each of which is one route task
  * @param segmentBounds the smallest and the largest source of each segment if all pages are sorted
  *     and have integer ids, and otherwise nothing
@@ -24,6 +25,7 @@ import java.util.List;
  */
 record SplitSummary(
     long rowCount,
+    long edgeCount,
     int segmentCount,
     long[] segmentBounds,
     int uniformSegmentCount,
@@ -39,6 +41,7 @@ record SplitSummary(
     PieceReader reader = new PieceReader(bytes);
     return new SplitSummary(
         reader.readNumber(),
+        reader.readNumber(),
         reader.readInt(),
         INTEGERS.readIdArray(reader),
         reader.readInt(),
@@ -51,7 +54,8 @@ record SplitSummary(
   }
 
   byte[] encode(IdPool pool) {
-    PieceWriter writer = new PieceWriter().writeNumber(rowCount).writeNumber(segmentCount);
+    PieceWriter writer =
+        new PieceWriter().writeNumber(rowCount).writeNumber(edgeCount).writeNumber(segmentCount);
     INTEGERS.writeIdArray(segmentBounds, writer);
     writer
         .writeNumber(uniformSegmentCount)

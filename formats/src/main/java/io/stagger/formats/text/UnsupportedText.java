@@ -1,0 +1,82 @@
+package io.stagger.formats.text;
+
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.StringIdRules;
+import io.stagger.formats.file.OpenSplit;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Rejects the text formats whose lines are not rows of columns. */
+final class UnsupportedText {
+  private static final String LGL_PROBLEM =
+      "the LGL format, which is not supported; write one edge a line, as igraph's write_ncol does";
+
+  private static final Pattern LGL_SOURCE = Pattern.compile("# \\S+");
+
+  private UnsupportedText() {}
+
+  /** {@code lines} are the first ones of {@code file} that are neither blank nor comments. */
+  static void checkFormat(
+      OpenSplit file, List<String> lines, boolean holdsPoints, ReadOptions options) {
+    if (lines.isEmpty() || !options.columns().isEmpty()) {
+      return;
+    }
+    if (!holdsPoints) {
+      checkGraphFormat(file, lines, options);
+    } else if (lines.stream()
+        .limit(2)
+        .allMatch(text -> text.matches("[-+\\d.,eE]++(?:\\s++(?:\\d++|qid):[-+\\d.eE]++)++"))) {
+      throw file.createError(
+          "the file is in the LIBSVM format, which is not supported; save the points as a dense .npy array");
+    }
+  }
+
+  private static void checkGraphFormat(OpenSplit file, List<String> lines, ReadOptions options) {
+    if (lines.getFirst().matches("[cp](\\s.*)?")
+        && lines.stream()
+            .dropWhile(text -> text.matches("c(\\s.*)?"))
+            .limit(1)
+            .anyMatch(text -> text.matches("p\\s+(sp|edges?|col|max|min|tw)\\s+\\d+\\s+\\d+"))) {
+      throw file.createError(
+          "the file is in the DIMACS format, which is not supported; keep only the lines of edges, without their leading 'a' or 'e'");
+    }
+    if (options.hasComments() == null && file.getContentName().endsWith(".lgl")) {
+      throw file.createError("the file is in " + LGL_PROBLEM);
+    }
+    if (matchesAllLines(lines, "\\([^,\\t]+, ?\\[.*]\\)")) {
+      throw file.createError(
+          "each line is a tuple with a list, which is not supported; write plain ids with one edge a line, as after Spark's flatMapValues");
+    }
+    if (matchesAllLines(lines, "\\S+ \\S+ \\{('.*': .*)?}") && !matchesAllLines(lines, ".*\\{}")) {
+      throw file.createError(
+          "the edges have attributes of NetworkX, which are not supported; write them with write_weighted_edgelist for weights, or else with data=False");
+    }
+  }
+
+  private static boolean matchesAllLines(List<String> lines, String regex) {
+    return lines.stream().allMatch(Pattern.compile(regex).asMatchPredicate());
+  }
+
+  /**
+   * Returns an error message if {@code comment} and the comments at the start of its file may each
+   * name the source of the lines below them.
+   */
+  static Optional<String> describeLglSection(
+      String comment, List<String> leadingComments, ReadOptions options) {
+    boolean startsSection =
+        options.hasComments() == null
+            && !leadingComments.isEmpty()
+            && LGL_SOURCE.matcher(comment).matches()
+            && !leadingComments.contains(comment)
+            && leadingComments.stream().allMatch(LGL_SOURCE.asMatchPredicate());
+    return startsSection
+        ? Optional.of(
+            "%s may name the source of the lines below it in %s, or pass %s if each of those lines has its own source"
+                .formatted(
+                    StringIdRules.quoteId(comment),
+                    LGL_PROBLEM,
+                    options.formatOption("comments", "true")))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,148 @@
+package io.stagger.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stagger.formats.edge.RowShape;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The syntax of a list, a call or another text format never becomes a vertex. */
+class SyntaxInIdsTest {
+  private static final Map<String, String> ADJACENCY = Map.of("adjacency-list", "true");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(@, [4, 8, 12, 13, 14, 15, 16, 17, 18])",
+        "(@,CompactBuffer(4, 8, 12))",
+        "(@, array([4, 8]))",
+        "(@, <pyspark.resultiterable.ResultIterable object at 0x7f3a>)",
+        "v@,[v4,v8,v12,v13,v14,v15]",
+        "@ -> 4 8 12",
+        "v@ -> v4 v8 v12",
+        "@ : 4 8",
+        "@ 4:0.5 8:0.5",
+        "v@ v4:1 v8:2",
+        "@:4,8,12"
+      })
+  void anAdjacencyListWithSyntaxIsRefused(String row) {
+    assertThatThrownBy(() -> readEdges("input", repeatRow(row), ADJACENCY))
+        .hasMessageContaining("plain id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"(@, np.int64(7))", "(np.int64(@), 7)", "v@,np.str_('v7')", "@\tDecimal('7')"})
+  void aCallIsNoId(String row) {
+    assertThatThrownBy(() -> readEdges("input", repeatRow(row), Map.of("header", "false")))
+        .hasMessageContaining("plain id");
+  }
+
+  @Test
+  void aCallIsNoIdInJsonLines() {
+    String text = repeatRow("{\"src\": @, \"dst\": \"np.int64(7)\"}");
+
+    assertThatThrownBy(() -> readEdges("a.jsonl", text, Map.of())).hasMessageContaining("plain id");
+    assertThat(readEdges("a.jsonl", text, Map.of("ids", "string"))).contains("1|np.int64(7)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Mercury_(planet)@\tMars_(god)",
+        "main@()\tvalueOf(int)",
+        "10.0.0.@:80\t10.0.0.7:443",
+        "@\tmovie:7",
+        "@\tHeat (1995)"
+      })
+  void idsWithPunctuationAreRead(String row) {
+    assertThat(readEdges("input", repeatRow(row), Map.of("header", "false"))).hasSize(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(@, [4, 8, 12])", "('v@', ['v4', 'v8'])"})
+  void aTupleWithAListGetsNoAdviceThatFails(String row) {
+    for (Map<String, String> options : List.of(Map.<String, String>of(), ADJACENCY)) {
+      assertThatThrownBy(() -> readEdges("input", repeatRow(row), options))
+          .hasMessageContaining("a tuple with a list")
+          .hasMessageNotContaining("--");
+    }
+  }
+
+  @Test
+  void theAttributesOfNetworkXAreNamed() {
+    String text = repeatRow("@ 7 {'weight': 3}");
+
+    assertThatThrownBy(() ->
+            TestFiles.readEdges(
+                TestFiles.createFile(text), RowShape.WEIGHTED_EDGE, Map.of("weighted", "true"), 50))
+        .hasMessageContaining("write_weighted_edgelist")
+        .hasMessageNotContaining("--columns");
+    assertThat(readEdges("input", text, Map.of("columns", "1,2"))).hasSize(20).contains("1|7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\\\N", "NaT", "(null)", "<null>", "[NULL]"})
+  void aMissingValueMarkerIsABadRow(String marker) {
+    String text = "src,dst\n" + repeatRow("v@,v1") + "v1," + marker + "\n";
+
+    assertThatThrownBy(() -> readEdges("input", text, Map.of())).hasMessageContaining(marker);
+    assertThat(readEdges("input", text, Map.of("max-bad-rows", "1"))).hasSize(20);
+  }
+
+  @Test
+  void anLglFileIsRefused() {
+    String text = "# 100\n" + repeatRow("@ 5").repeat(3) + "# 200\n5 5\n8 2\n";
+
+    for (Map<String, String> options : List.of(Map.<String, String>of(), ADJACENCY)) {
+      assertThatThrownBy(() -> readEdges("input", text, options)).hasMessageContaining("LGL");
+      assertThatThrownBy(() -> readEdges("star.lgl", "# 1\n7 7\n10 6\n", options))
+          .hasMessageContaining("LGL");
+    }
+    assertThat(readEdges("input", text, Map.of("comments", "true"))).hasSize(62);
+    assertThat(readEdges("input", "# edges\n5 6\n# edges\n6 7\n", Map.of())).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"string,string", "String,Nullable(String)", "varchar(20),text"})
+  void aRowOfTypeNamesIsNoEdge(String types) {
+    String text = "src,dst\n" + types + "\nash,elm\nelm,fir\n";
+
+    for (Map<String, String> options :
+        List.of(Map.<String, String>of(), Map.of("ids", "string", "max-bad-rows", "1"))) {
+      assertThatThrownBy(() -> readEdges("input", text, options))
+          .hasMessageContaining("looks like a header too");
+    }
+    assertThat(readEdges("input", "# " + text, Map.of("header", "false"))).hasSize(3);
+  }
+
+  @Test
+  void aRowOfTypeNamesInALaterFileIsNoEdge() {
+    var files =
+        List.of(
+            TestFiles.createFile("a", "src,dst\nash,elm\nelm,fir\n".getBytes(UTF_8)),
+            TestFiles.createFile("b", "src,dst\nString,String\nfir,ash\n".getBytes(UTF_8)));
+
+    assertThatThrownBy(() -> TestFiles.readEdges(files, RowShape.EDGE, ReadOptions.DEFAULT, 50))
+        .hasMessageContaining("b: the second row");
+  }
+
+  /** Returns 20 lines, in which {@code @} is the number of the line. */
+  private static String repeatRow(String row) {
+    return IntStream.rangeClosed(1, 20)
+        .mapToObj(index -> row.replace("@", Integer.toString(index)) + "\n")
+        .collect(Collectors.joining());
+  }
+
+  private static List<String> readEdges(String name, String text, Map<String, String> options) {
+    return TestFiles.readEdges(
+        TestFiles.createFile(name, text.getBytes(UTF_8)), RowShape.EDGE, options, 50);
+  }
+}
