@@ -112,7 +112,8 @@ final class ResultExporter {
         throw error.toException();
       }
       return export.state() == JobState.COMPLETE
-          ? Optional.of(publishOutput(staged, job, Instant.parse(export.submitTime())))
+          ? Optional.of(
+              publishOutput(staged, getExportedStatus(export), Instant.parse(export.submitTime())))
           : Optional.empty();
     } catch (StaggerException e) {
       if (e.getCode() == ErrorCode.REFUSED) {
@@ -139,7 +140,17 @@ final class ResultExporter {
               ErrorCode.JOB_FAILED, "the export of job %s was cancelled".formatted(job.id()))
           : export.error().toException();
     }
-    return addExportTime(job);
+    return addExportTime(getExportedStatus(export));
+  }
+
+  /** The export has the metrics of its source, whose recomputation may have raised the bound. */
+  private JobStatus getExportedStatus(JobStatus export) {
+    return export.findMetric("errorBound").orElse(0) > job.findMetric("errorBound").orElse(0)
+        ? watcher.retryThroughOutage(
+            job,
+            () ->
+                leader.sendRequest(ApiRequest.of("GET", "/v1/jobs/%s", job.id()), JobStatus.class))
+        : job;
   }
 
   private JobStatus runExportJob(
