@@ -91,7 +91,7 @@ def create_catalog(location, fields, worker_files=()):
         is_first_page = "parent" in query and "before" not in query
         return [record] if is_first_page or str(location) in query.get("path", ()) else []
 
-    return OutputCatalog(send_request, lambda location: location in worker_files, list)
+    return OutputCatalog(send_request, lambda location: location in worker_files, list, set)
 
 
 def create_directory(download, location, generation):
@@ -195,7 +195,7 @@ def test_lookup_is_repeated_if_an_export_replaces_the_record(tmp_path):
             raise errors.pop()
         return send_request(method, url)
 
-    centroids = read_centroids(OutputCatalog(fail_first_download, bool, list), tmp_path / "02")
+    centroids = read_centroids(OutputCatalog(fail_first_download, bool, list, set), tmp_path / "02")
 
     assert np.array_equal(centroids, RECORDED_CENTROIDS)
     assert not errors
@@ -247,7 +247,7 @@ def test_unrecorded_night_of_an_earlier_release_is_not_skipped(download, tmp_pat
             return len(job_files)
         return parse_qs(urlsplit(url).query)["path"] if "/unrecorded" in url else []
 
-    catalog = OutputCatalog(send_request, job_files.__contains__, lambda _: job_files)
+    catalog = OutputCatalog(send_request, job_files.__contains__, lambda _: job_files, set)
 
     assert catalog.find_latest_output(str(tmp_path), f"{prefix}4").location == str(night)
     with pytest.raises(stagger.StaggerError, match="NOT_FOUND"):

@@ -9,6 +9,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
+from conftest import STAGGER
 from test_notebook import EDGES, POINTS, assert_ranks, name_edges, solve_ranks
 
 import stagger
@@ -58,6 +59,12 @@ def test_weighted_edges_follow_their_names_and_keep_the_type_of_their_ids(ids, i
 )
 def test_iterators_lazy_frames_and_views_are_edges(edges):
     assert_ranks(stagger.pagerank(edges), "abcde", solve_ranks())
+
+
+def test_pairs_of_uuids_give_uuids():
+    source, target = uuid.UUID(int=1), uuid.UUID(int=2)
+
+    assert stagger.pagerank([(source, target)])["id"].tolist() == [target, source]
 
 
 def test_vertices_and_teleport_may_be_files_or_tables(tmp_path):
@@ -170,6 +177,21 @@ def test_a_list_may_have_numbered_shards(tmp_path):
         np.savetxt(path, edges, "%d")
 
     assert_ranks(stagger.pagerank(paths), range(5), solve_ranks())
+
+
+def test_a_list_is_uploaded_if_a_worker_sees_its_links_but_may_not_read_them(tmp_path, monkeypatch):
+    paths = [tmp_path / "first.txt", tmp_path / "second.txt"]
+    for path, edges in zip(paths, [EDGES[:3], EDGES[3:]], strict=True):
+        np.savetxt(path, edges, "%d")
+    (tmp_path / "stagger").write_text(
+        f"""[[ $* == *--upload=always* ]] && exec bash {STAGGER} "$@"
+        printf '{{"error": {{"code": "PATH_NOT_VISIBLE", "message": "%s"}}}}' "$*"; exit 2"""
+    )
+    monkeypatch.setattr("stagger.engine.find_launch_script", lambda: tmp_path / "stagger")
+
+    assert_ranks(stagger.pagerank(paths), range(5), solve_ranks())
+    with pytest.raises(stagger.StaggerError, match="PATH_NOT_VISIBLE"):
+        stagger.pagerank(paths, upload="never")
 
 
 def test_an_interrupt_cancels_the_job(client, monkeypatch, caplog):

@@ -37,6 +37,8 @@ def test_repeated_key_returns_the_accepted_job(cluster, tmp_path):
         java_job = client.wait_for_job(cluster.run_command(*command)["id"])
         request = stagger.define_kmeans(points, k=3, warm_start=warm_start)
         python_job = client.wait_for_job(client.submit_job(request, key="python").id)
+        array_request = stagger.define_kmeans(points, k=3, warm_start=np.load(points)[:3])
+        array_job = client.wait_for_job(client.submit_job(array_request, key="array").id)
         cluster.send_signal("worker-1", signal.SIGKILL)
         wait_until(client._list_absent_hosts)
 
@@ -47,7 +49,9 @@ def test_repeated_key_returns_the_accepted_job(cluster, tmp_path):
                 executor.submit(stagger.Client(cluster.directory).submit_job, value, key="python")
                 for value in (request, other_request)
             ]
+            upload = executor.submit(client.submit_job, array_request, key="array")
             assert cluster.run_command(*command)["id"] == java_job.id
+        assert upload.result().id == array_job.id
         assert same.result().id == python_job.id
         with pytest.raises(stagger.StaggerError, match="CONFLICT"):
             other.result()

@@ -8,7 +8,7 @@ import io
 import os
 from collections.abc import Callable, Iterator
 from itertools import groupby
-from pathlib import PurePath
+from pathlib import Path, PurePath
 from typing import Any
 from urllib.parse import urlencode
 
@@ -20,7 +20,7 @@ from stagger.locations import S3_SCHEME
 from stagger.outputs import Output, OutputVersion, WorkerOutput, find_whole_output
 from stagger.recovery import JOB_FILE, list_output_names
 from stagger.status import OutputRecord
-from stagger.storage import translate_io_errors
+from stagger.storage import list_entries, translate_io_errors
 
 PAGE_SIZE = 100
 
@@ -28,8 +28,9 @@ PAGE_SIZE = 100
 class OutputCatalog:
     """`send_request` takes a method and a path. Every location must be resolved.
 
-    `has_files` returns whether any worker has a file at a location, and `list_job_files` the job
-    files that all machines have in the children of a directory.
+    `has_files` returns whether any worker has a file at a location, `list_job_files` the job files
+    that all machines have in the children of a directory, and `list_absent_hosts` those that are
+    down.
     """
 
     def __init__(
@@ -37,10 +38,12 @@ class OutputCatalog:
         send_request: Callable[[str, str], Any],
         has_files: Callable[[str], bool],
         list_job_files: Callable[[str], list[str]],
+        list_absent_hosts: Callable[[], set[str]],
     ) -> None:
         self._send_request = send_request
         self._has_files = has_files
         self._list_job_files = list_job_files
+        self._list_absent_hosts = list_absent_hosts
 
     def list_records(self, parent: str | None, before: str | None = None) -> Iterator[OutputRecord]:
         """Yield the records in `parent`, or all, in descending order. `before` needs `parent`."""
@@ -79,6 +82,13 @@ class OutputCatalog:
             if output := self._find_complete_output(f"{parent}/{name}"):
                 return output
         return None
+
+    @translate_io_errors()
+    def is_empty_directory(self, location: str) -> bool:
+        """Return whether `location` is empty on this machine, and no output on the workers."""
+        if location.startswith(S3_SCHEME) or not Path(location).is_dir() or list_entries(location):
+            return False
+        return self._find_record(location) is None and not self._is_unrecorded_output(location)
 
     def read_centroids(
         self, location: str, local_version: OutputVersion | None, has_local_centroids: bool
@@ -143,7 +153,15 @@ class OutputCatalog:
         is_current = version and version.generation in (0, record.generation)
         if local and is_current and local.job.state == "COMPLETE":
             return local
-        return None if self._is_removed(location, record) else WorkerOutput(location, record.job)
+        if self._is_removed(location, record) or self._has_lost_ranks(location, record):
+            return None
+        return WorkerOutput(location, record.job)
+
+    def _has_lost_ranks(self, location: str, record: OutputRecord) -> bool:
+        """A record keeps centroids, but no ranks. A machine that is down may still have those."""
+        if not record.job or record.job.algorithm != "pagerank" or record.publishing:
+            return False
+        return not self._list_absent_hosts() and not self._has_files(f"{location}/{JOB_FILE}")
 
     def _is_removed(self, location: str, record: OutputRecord) -> bool:
         """A user of an earlier release withdrew an output by the removal of its directories."""

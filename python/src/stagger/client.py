@@ -38,7 +38,13 @@ from stagger.jobs import (
     strip_final_slashes,
 )
 from stagger.locations import S3_SCHEME, Location, resolve_location
-from stagger.outputs import Output, check_no_generation, find_latest_visible_output, find_output
+from stagger.outputs import (
+    LABEL_ALGORITHMS,
+    Output,
+    check_no_generation,
+    find_latest_visible_output,
+    find_output,
+)
 from stagger.recovery import find_staged_output
 from stagger.status import JobStatus, OutputRecord
 from stagger.storage import translate_io_errors
@@ -82,7 +88,9 @@ class Client:
         self._connection = LeaderConnection(Path(directory))
         self._leader_timeout_seconds = leader_timeout_seconds
         self._outage_timeout_seconds = outage_timeout_seconds
-        self._catalog = OutputCatalog(self._send_request, self._has_files, self._list_job_files)
+        self._catalog = OutputCatalog(
+            self._send_request, self._has_files, self._list_job_files, self._list_absent_hosts
+        )
         Client._latest_instance = self
 
     def run_job(
@@ -103,6 +111,7 @@ class Client:
         attaches to its job. If that has failed, was cancelled or has an expired result, it runs a
         new job as `key/2`, and so on. Other arguments or changed input files raise CONFLICT.
         """
+        _check_has_ranks(request.algorithm, top)
         output = resolve_location(output)
         check_no_generation(output)
         request = _recover_own_warm_start(request, output)
@@ -169,6 +178,7 @@ class Client:
         output = resolve_location(output)
         check_no_generation(output)
         job = self._get_known_job(job_id)
+        _check_has_ranks(job.algorithm, top)
         return self._export_result(job, output, output_format, overwrite, top)
 
     def find_latest_output(self, parent: Location, *, before: str | None = None) -> Output | None:
@@ -234,7 +244,7 @@ class Client:
     def _upload_and_submit(
         self, request: JobRequest, key: str, deadline_seconds: float, fingerprints: dict[str, str]
     ) -> JobStatus:
-        request = self._resolve_centroids(request)
+        request = self._resolve_centroids(self._skip_empty_warm_start(request))
         body = encode_request(request)
         body |= {"idempotencyKey": key, "deadlineSeconds": deadline_seconds}
         body["fingerprints"] = fingerprints
@@ -260,6 +270,18 @@ class Client:
             self._send_request("POST", path, content[start : start + size])["handle"]
             for start in range(0, max(1, len(content)), size)
         )
+
+    def _skip_empty_warm_start(self, request: JobRequest) -> JobRequest:
+        """An empty directory, such as the one prepared for the first night, gives a cold start."""
+        if request.init_source and self._catalog.is_empty_directory(request.init_source.location):
+            return replace(request, init_source=None)
+        vertex_values = dict(request.vertex_values)
+        source = vertex_values.pop("warm-start", None)
+        if isinstance(source, Input):
+            directory, _, name = resolve_location(source.location).rpartition("/")
+            if name == "ranks" and self._catalog.is_empty_directory(directory):
+                return replace(request, vertex_values=vertex_values)
+        return request
 
     def _resolve_centroids(self, request: JobRequest) -> JobRequest:
         """Replace `init` unless this machine has the current output that it is from."""
@@ -508,6 +530,11 @@ def find_latest_output(parent: Location, *, before: str | None = None) -> Output
     if (client or os.environ.get("STAGGER_CLUSTER")) and not parent.startswith(S3_SCHEME):
         return (client or Client()).find_latest_output(parent, before=before)
     return find_latest_visible_output(parent, before)
+
+
+def _check_has_ranks(algorithm: str | None, top: int | None) -> None:
+    if top is not None and algorithm in LABEL_ALGORITHMS:
+        raise StaggerError("INVALID_INPUT", f"top selects ranks, but the job is {algorithm}")
 
 
 def _recover_own_warm_start(request: JobRequest, output: str) -> JobRequest:

@@ -47,6 +47,9 @@ class Input:
                 "the option accept-lost-shards was removed; "
                 "pass file_count with the number of files that remain",
             )
+        for name in ("columns", "id_column", "file_count"):
+            if name.replace("_", "-") in self.options and getattr(self, name) not in (None, ()):
+                raise StaggerError("INVALID_INPUT", f"{name} is both a keyword and in options")
 
 
 @dataclass(frozen=True)

@@ -76,6 +76,7 @@ class Output:
         integers in canonical form, unless `ids` is "string". Bytes that are not UTF-8 are decoded
         with the error handler "surrogateescape".
         """
+        _check_id_type(ids)
         with self._guard_read():
             part_names = self._list_parts(name)
             parts = [part for part in map(self._read_part, part_names) if part is not None]
@@ -93,6 +94,7 @@ class Output:
     @translate_io_errors()
     def read_top(self, *, ids: Literal["auto", "string"] = "auto") -> pd.DataFrame:
         """Read the highest ranks of an export with `top`, highest first, like a TSV table."""
+        _check_id_type(ids)
         with self._guard_read():
             table = self._read_part(TOP_FILE)
         if table is None:
@@ -296,6 +298,11 @@ def convert_parquet_table(table: pa.Table) -> pd.DataFrame:
     is_binary = pa.types.is_large_binary(ids.type)
     frame.insert(0, "id", _decode_ids(ids, parses_ids=False) if is_binary else ids.to_pandas())
     return frame
+
+
+def _check_id_type(ids: str) -> None:
+    if ids not in ("auto", "string"):
+        raise StaggerError("INVALID_INPUT", f"ids must be 'auto' or 'string', but is {ids!r}")
 
 
 def _decompress_part(content: bytes) -> bytes:

@@ -129,7 +129,14 @@ def convert_like(table: Any, model: Any) -> Any:
     """Return the Arrow `table` in the library of `model`; pandas if that is no table."""
     if _is_polars(model):
         return importlib.import_module("polars").from_arrow(table)
-    return table if isinstance(model, pa.Table | pa.RecordBatch) else table.to_pandas()
+    if isinstance(model, pa.Table | pa.RecordBatch):
+        return table
+    frame = table.to_pandas()
+    for item in table.schema:
+        # `to_pandas` returns the bytes of a UUID.
+        if getattr(item.type, "extension_name", None) == "arrow.uuid":
+            frame[item.name] = table[item.name].to_pylist()
+    return frame
 
 
 @contextmanager

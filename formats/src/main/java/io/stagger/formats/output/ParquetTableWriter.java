@@ -146,6 +146,7 @@ final class ParquetTableWriter {
         new WriterBuilder(path, schema)
             .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
             .withCompressionCodec(CompressionCodecName.SNAPPY)
+            .withCodecFactory(new SnappyCodecFactory())
             .withWriterVersion(WriterVersion.PARQUET_1_0)
             .withDictionaryEncoding("id", false)
             .build()) {

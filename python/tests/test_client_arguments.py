@@ -1,0 +1,78 @@
+"""Warm starts that hold nothing, and arguments that a job cannot use."""
+
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+from test_catalog import export_on_workers
+
+import stagger
+
+
+@pytest.fixture
+def edges(tmp_path):
+    (tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    return tmp_path / "edges.csv"
+
+
+@pytest.fixture
+def points(tmp_path):
+    np.save(tmp_path / "points.npy", np.random.default_rng(1).normal(size=(20, 2)))
+    return tmp_path / "points.npy"
+
+
+def test_an_empty_directory_gives_a_cold_start(client, edges, points, tmp_path):
+    (tmp_path / "empty").mkdir()
+    pagerank = stagger.define_pagerank(edges, warm_start=tmp_path / "empty")
+    kmeans = stagger.define_kmeans(points, k=2, warm_start=tmp_path / "empty")
+
+    ranks = client.run_job(pagerank, tmp_path / "ranks", key=f"{tmp_path.name}-ranks")
+    clusters = client.run_job(kmeans, tmp_path / "clusters", key=f"{tmp_path.name}-clusters")
+
+    assert len(ranks.read_table("ranks")) == 3
+    assert clusters.read_array("centroids").shape == (2, 2)
+    assert client.submit_job(pagerank, key=ranks.job.idempotency_key).id == ranks.job.id
+    assert client.submit_job(kmeans, key=clusters.job.idempotency_key).id == clusters.job.id
+
+
+def test_latest_output_skips_recorded_ranks_that_no_machine_has(client, edges, tmp_path):
+    job = client.run_job(stagger.define_pagerank(edges), tmp_path / "ranks/01").job
+    export_on_workers(client, job.id, tmp_path / "ranks/02")
+    assert client.find_latest_output(tmp_path / "ranks").location == str(tmp_path / "ranks/02")
+
+    shutil.rmtree(tmp_path / "ranks/02")
+
+    assert client.find_latest_output(tmp_path / "ranks").location == str(tmp_path / "ranks/01")
+
+
+def test_top_is_refused_for_labels_before_the_job_runs(client, points, tmp_path):
+    request = stagger.define_kmeans(points, k=2)
+
+    with pytest.raises(stagger.StaggerError, match="INVALID_INPUT: top selects"):
+        client.run_job(request, tmp_path / "clusters", top=3)
+    assert not any(job.input == str(points) for job in client.list_jobs())
+    job = client.wait_for_job(client.submit_job(request).id)
+    with pytest.raises(stagger.StaggerError, match="INVALID_INPUT: top selects"):
+        client.export_result(job.id, tmp_path / "clusters", top=3)
+
+
+def test_a_keyword_of_an_input_is_not_replaced_by_its_options():
+    with pytest.raises(stagger.StaggerError, match="columns is both a keyword and in options"):
+        stagger.Input("edges.csv", columns="dst,src", options={"columns": "src,dst"})
+
+
+def test_an_unknown_type_of_ids_is_refused(client, edges, tmp_path):
+    output = client.run_job(stagger.define_pagerank(edges), tmp_path / "ranks", top=1)
+
+    with pytest.raises(stagger.StaggerError, match="INVALID_INPUT: ids must be"):
+        output.read_table("ranks", ids="str")
+    with pytest.raises(stagger.StaggerError, match="INVALID_INPUT: ids must be"):
+        output.read_top(ids="str")
+
+
+def test_a_parquet_export_extracts_no_native_library(cluster, client, edges, tmp_path):
+    client.run_job(stagger.define_pagerank(edges), tmp_path / "ranks", output_format="parquet")
+
+    for node in cluster.run_command("cluster", "status")["nodes"]:
+        assert Path(f"/proc/{node['pid']}/maps").read_text().count("snappyjava") == 0
