@@ -36,7 +36,7 @@ class StoredMachinesTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"637f048", "83cadd4", "9d369297"})
+  @ValueSource(strings = {"637f048", "83cadd4", "9d369297", "a15f75d7"})
   void opensEverythingThatTheReleaseStored(String release) throws Exception {
     assumeTrue(VirtualNetwork.isIsolated());
     installArchive(release);
@@ -51,6 +51,7 @@ class StoredMachinesTest {
           .map(node -> node.get("id").asText())
           .containsExactlyInAnyOrder("coordinator-0", "127.0.0.1-worker-0", "127.0.0.2-worker-0");
       assertStoredJobs();
+      assertRecomputedData();
 
       assertThat(runOn("client", "job wait " + exportId).get("state").asText())
           .isEqualTo("COMPLETE");
@@ -118,6 +119,20 @@ class StoredMachinesTest {
         assertSameResult("results/" + expectedName, expectedName);
       }
     }
+  }
+
+  /** An archive with such data also has a restore and two expired workers in its log. */
+  private void assertRecomputedData() throws IOException {
+    if (Files.notExists(directory.resolve("expected/recomputed"))) {
+      return;
+    }
+    for (String name : List.of("recomputed/result", "recomputed/reader")) {
+      String jobId = readJobId(directory.resolve("expected").resolve(name));
+      runOn("client", "job result %s --output results/%s".formatted(jobId, name));
+      assertSameResult("results/" + name, name);
+    }
+    runOn("client", "pagerank --dataset recomputed --output new --overwrite");
+    runOn("client", "verify pagerank --input graph --result new");
   }
 
   private static List<String> summarizeJob(JsonNode job) {
