@@ -139,7 +139,9 @@ final class EpochRoot {
       case RESIDUAL -> {
         if (checkCoverage(target, report, grid.getUnitCount())) {
           computeCertificate(
-              requireNonNull(totals), certificate -> onCertificate(target, report, certificate));
+              requireNonNull(totals),
+              certificate ->
+                  onCertificate(target, report, checkCertificate(target.epoch, certificate)));
         }
       }
       case BLOCKS -> {
@@ -190,13 +192,21 @@ final class EpochRoot {
         onResult);
   }
 
+  /** A recovery certifies values that a run without faults never would, such as initial ones. */
+  private static Certificate checkCertificate(Epoch epoch, Certificate certificate) {
+    if (!Double.isNaN(certificate.errorBound()) && Double.isFinite(certificate.resultScale())) {
+      return certificate;
+    }
+    if (epoch.getIsRecovery() && epoch.getSnapshot() != Epoch.Snapshot.FINAL) {
+      return new Certificate(Double.POSITIVE_INFINITY, 1);
+    }
+    throw StaggerException.invalidInput(
+        "reduceGlobal returned errorBound %s and resultScale %s, expected numbers"
+            .formatted(certificate.errorBound(), certificate.resultScale()));
+  }
+
   private void onCertificate(Round target, Report report, Certificate certificate) {
     double bound = certificate.errorBound();
-    if (Double.isNaN(bound) || !Double.isFinite(certificate.resultScale())) {
-      throw StaggerException.invalidInput(
-          "reduceGlobal returned errorBound %s and resultScale %s, expected numbers"
-              .formatted(bound, certificate.resultScale()));
-    }
     if (!target.equals(round)) {
       return;
     }

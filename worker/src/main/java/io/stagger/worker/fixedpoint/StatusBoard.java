@@ -1,5 +1,7 @@
 package io.stagger.worker.fixedpoint;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.stagger.api.fixedpoint.Certificate;
 import io.stagger.worker.fixedpoint.proto.Epoch;
 import io.stagger.worker.fixedpoint.proto.GroupStatus;
@@ -29,6 +31,7 @@ final class StatusBoard {
    * The inputs of a reduction, which calls the job and therefore runs in a task.
    *
    * @param initialUnits while this worker has no aggregates, the units that have initial values
+   * @param referenceTotals those that set the scale of the values, or null if it need not be kept
    */
   record Snapshot(
       long sequence,
@@ -36,7 +39,8 @@ final class StatusBoard {
       List<@Nullable UnitTotals> units,
       List<@Nullable UnitTotals> otherGroups,
       double residual,
-      List<@Nullable UnitTotals> initialUnits) {
+      List<@Nullable UnitTotals> initialUnits,
+      @Nullable UnitTotals referenceTotals) {
     Reduction reduce(UnitJob job) {
       UnitTotals group = reduceIfComplete(job, units);
       List<@Nullable UnitTotals> groups = new ArrayList<>(otherGroups);
@@ -50,7 +54,23 @@ final class StatusBoard {
               : job.computeCertificate(
                   new UnitTotals(residual, global.aggregates(), global.depth()));
       UnitTotals partial = global == null ? reduceInitialUnits(job) : null;
-      return new Reduction(sequence, epochId, group, global, partial, residual, estimate);
+      UnitTotals usable = global != null && keepsScale(job, global) ? global : null;
+      return new Reduction(sequence, epochId, group, usable, partial, residual, estimate);
+    }
+
+    /**
+     * The totals omit the changes in flight. While a worker is late, tasks that follow them would
+     * shrink the values again and again, until they underflow.
+     */
+    private boolean keepsScale(UnitJob job, UnitTotals totals) {
+      if (referenceTotals == null) {
+        return true;
+      }
+      double referenceScale = job.computeCertificate(referenceTotals).resultScale();
+      double ratio = job.computeCertificate(totals).resultScale() / referenceScale;
+      return !Double.isFinite(referenceScale)
+          || referenceScale == 0
+          || (ratio <= MAX_SCALE_DRIFT && ratio >= 1 / MAX_SCALE_DRIFT);
     }
 
     /** Returns null if there are none, or if their values cannot be scaled to a result. */
@@ -71,6 +91,7 @@ final class StatusBoard {
   }
 
   /**
+   * @param global the totals of all units, if tasks may use them
    * @param partial the totals of some units, with which tasks can start until all are known
    * @param certificate the one that {@code residual} would give
    */
@@ -94,6 +115,8 @@ final class StatusBoard {
 
   /** Of a worker's mean residual. */
   private static final double MIN_DOMINANT_SHARE = 0.25;
+
+  private static final double MAX_SCALE_DRIFT = 2;
 
   private final Grid grid;
 
@@ -136,6 +159,10 @@ final class StatusBoard {
   private double finiteResidual;
   private boolean hasConstantTotals;
   private @Nullable UnitTotals globalTotals;
+
+  /** The totals of the last counted exchange, or else the first ones of all units. */
+  private @Nullable UnitTotals referenceTotals;
+
   private @Nullable Routes routes;
 
   StatusBoard(Grid grid, UnitJob job) {
@@ -393,7 +420,13 @@ final class StatusBoard {
     residual += needsExactBalance ? Math.abs(balance) : Math.max(0, balance);
     finiteResidual = Double.isFinite(residual) ? residual : finiteResidual;
     return new Snapshot(
-        inputVersion, epochId, units, otherGroups, residual * residualFactor, initialUnits);
+        inputVersion,
+        epochId,
+        units,
+        otherGroups,
+        residual * residualFactor,
+        initialUnits,
+        acceptsPartialTotals ? referenceTotals : null);
   }
 
   /** Returns false, and ignores {@code reduction}, if it is outdated. */
@@ -410,7 +443,8 @@ final class StatusBoard {
       groupVersion++;
     }
     if (reduction.global() != null) {
-      setGlobalTotals(reduction.global());
+      globalTotals = hasConstantTotals ? globalTotals : reduction.global();
+      referenceTotals = requireNonNullElse(referenceTotals, reduction.global());
     } else if (globalTotals == null) {
       globalTotals = reduction.partial();
     }
@@ -418,6 +452,7 @@ final class StatusBoard {
   }
 
   void setGlobalTotals(UnitTotals totals) {
+    referenceTotals = totals;
     if (!hasConstantTotals) {
       globalTotals = totals;
     }

@@ -78,17 +78,19 @@ final class InlinedKernel extends Kernel {
   }
 
   private double combineLongRow(EdgeBuffer tile, int from, int to, int vertex, double[] terms) {
-    double total = identity;
-    for (int edge = from; edge < to; edge += CHUNK_EDGES) {
-      int end = Math.min(to, edge + CHUNK_EDGES);
-      total =
-          job.combine(
-              total,
-              tile.isWeighted
-                  ? combineWeightedChunk(tile, edge, end, vertex, terms)
-                  : combineChunk(tile.nearSources, edge, end, vertex, terms));
+    if (to - from > CHUNK_EDGES) {
+      return combineHalves(tile, from, to, vertex, terms);
     }
-    return total;
+    return tile.isWeighted
+        ? combineWeightedChunk(tile, from, to, vertex, terms)
+        : combineChunk(tile.nearSources, from, to, vertex, terms);
+  }
+
+  private double combineHalves(EdgeBuffer tile, int from, int to, int vertex, double[] terms) {
+    int middle = (from + to) >>> 1;
+    return job.combine(
+        combineLongRow(tile, from, middle, vertex, terms),
+        combineLongRow(tile, middle, to, vertex, terms));
   }
 
   private double combineWeightedChunk(
@@ -130,6 +132,8 @@ final class InlinedKernel extends Kernel {
       if (!job.isValidValue(next)) {
         code = ShortFloats.encodeTowardZero(change);
         next = initialValue + valueChange * (Math.abs(ShortFloats.decodeValue(code)) / divisor);
+        // The sum itself can round past a bound. The next totals repair the unpublished rest.
+        next = job.isValidValue(next) ? next : values[vertex];
       }
       changes[vertex] = code;
       valueMoves[vertex] = ShortFloats.encodeNearest(next - values[vertex]);

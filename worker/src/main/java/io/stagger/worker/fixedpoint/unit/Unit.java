@@ -34,7 +34,7 @@ public final class Unit {
   /** A slow vertex is pushed at this multiple of the mean residual for its size. */
   private static final double MIN_PUSH_RATIO = 2;
 
-  private static final int STATE_HEADER_BYTES = 14;
+  private static final int STATE_HEADER_BYTES = 15;
 
   private final UnitJob job;
   private final GraphBlock block;
@@ -180,7 +180,17 @@ public final class Unit {
   }
 
   private FloatFormat selectMoveFormat() {
-    return allowsCompactValues() && !isFrozen ? FloatFormat.COMPACT : FloatFormat.EXACT;
+    if (!allowsCompactValues() || isFrozen) {
+      return FloatFormat.EXACT;
+    }
+    int count = getVertexCount();
+    byte[] codes = new byte[FloatFormat.COMPACT.computeByteCount(count)];
+    double[] rounded = Scratch.getDoubles(0, count);
+    FloatFormat.COMPACT.writeValues(getValues(), count, codes, 0);
+    FloatFormat.COMPACT.readValues(codes, 0, rounded, count);
+    return Arrays.stream(rounded, 0, count).allMatch(job.getJob()::isValidValue)
+        ? FloatFormat.COMPACT
+        : FloatFormat.EXACT;
   }
 
   /** Returns the aggregates of the present values. */
@@ -484,7 +494,8 @@ public final class Unit {
         .putDouble(remainingChange)
         .putInt(denseTaskCount)
         .put((byte) (isFrozen ? 1 : 0))
-        .put((byte) (needsExactValues ? 1 : 0));
+        .put((byte) (needsExactValues ? 1 : 0))
+        .put((byte) (format == FloatFormat.COMPACT ? 1 : 0));
     format.writeValues(getValues(), count, output, STATE_HEADER_BYTES);
     format.writeValues(getState().getInbound(), count, output, STATE_HEADER_BYTES + columnBytes);
     return ByteBuffer.wrap(output);
@@ -499,7 +510,7 @@ public final class Unit {
     denseTaskCount = header.getInt();
     isFrozen = header.get() != 0;
     needsExactValues = header.get() != 0;
-    FloatFormat format = selectMoveFormat();
+    FloatFormat format = header.get() != 0 ? FloatFormat.COMPACT : FloatFormat.EXACT;
     int count = getVertexCount();
     double[] newValues = new double[count];
     format.readValues(input, STATE_HEADER_BYTES, newValues, count);

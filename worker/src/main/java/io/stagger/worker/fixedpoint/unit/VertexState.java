@@ -108,16 +108,22 @@ final class VertexState {
     for (int vertex = 0; vertex < values.length; vertex++) {
       maxLength = Math.max(maxLength, offsets[vertex + 1] - offsets[vertex]);
     }
-    return Math.min(maxLength, Kernel.CHUNK_EDGES) + maxLength / Kernel.CHUNK_EDGES + 3;
+    return Math.min(maxLength, Kernel.CHUNK_EDGES) + countLevels(maxLength) + 3;
+  }
+
+  /** Bounds the levels of the pairwise combination of the chunks of {@code edgeCount} edges. */
+  private static int countLevels(int edgeCount) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(edgeCount / Kernel.CHUNK_EDGES);
   }
 
   /**
    * Combines the contributions by far row. Returns the most calls of {@code combine} that one of
-   * them passes through: those in its chunk, and one for each chunk of its row.
+   * them passes through: those in its chunk, and those that combine the chunks of its row.
    */
   int combineFarRows(RowConsumer consumer) {
-    int maxChunkCount = scanFarRows(null, Kernel.CHUNK_EDGES, consumer);
-    return Math.min(block.getFarEdgeCount(), Kernel.CHUNK_EDGES) + maxChunkCount;
+    scanFarRows(null, Kernel.CHUNK_EDGES, consumer);
+    int edgeCount = block.getFarEdgeCount();
+    return Math.min(edgeCount, Kernel.CHUNK_EDGES) + countLevels(edgeCount) + 2;
   }
 
   /** Sums {@link ShortFloats} {@code changes} by far row, without a bound on the rounding error. */
@@ -126,20 +132,20 @@ final class VertexState {
     for (int vertex = 0; vertex < values.length; vertex += CACHE_LINE_BYTES / Short.BYTES) {
       prefetchedBits ^= changes[vertex];
     }
-    int _ = scanFarRows(changes, EdgeBuffer.MAX_FAR_EDGES, consumer);
+    scanFarRows(changes, EdgeBuffer.MAX_FAR_EDGES, consumer);
   }
 
   /**
-   * Returns a bound on the number of chunks that one row has edges in.
+   * Combines the chunks of a row pairwise: for each bit i of {@code openChunkCount}, {@code
+   * openLevels[i]} has the combination of 2^i of them.
    *
    * @param changes the terms, or null for the contributions
    */
-  private int scanFarRows(short @Nullable [] changes, int chunkEdges, RowConsumer consumer) {
+  private void scanFarRows(short @Nullable [] changes, int chunkEdges, RowConsumer consumer) {
     EdgeBuffer edges = createBuffer(0);
     double[] rows = new double[chunkEdges + 1];
-    double openRow = job.getIdentity();
+    double[] openLevels = new double[Integer.SIZE];
     int openChunkCount = 0;
-    int maxOpenChunkCount = 0;
     int firstRow = 0;
     for (int edge = 0, count; edge < block.getFarEdgeCount(); edge += count) {
       count = Math.min(chunkEdges, block.getFarEdgeCount() - edge);
@@ -148,13 +154,14 @@ final class VertexState {
           changes != null
               ? kernel.sumFarEdges(edges, count, changes, rows)
               : kernel.combineFarEdges(edges, count, contributions, rows);
-      rows[0] = job.getJob().combine(openRow, rows[0]);
-      openRow = rows[rowCount];
+      int finishedLevels = rowCount == 0 ? openChunkCount & ~(openChunkCount + 1) : openChunkCount;
+      for (int levels = finishedLevels; levels != 0; levels &= levels - 1) {
+        rows[0] = job.getJob().combine(openLevels[Integer.numberOfTrailingZeros(levels)], rows[0]);
+      }
       openChunkCount = rowCount == 0 ? openChunkCount + 1 : 1;
-      maxOpenChunkCount = Math.max(maxOpenChunkCount, openChunkCount);
+      openLevels[Integer.numberOfTrailingZeros(openChunkCount)] = rows[rowCount];
       consumer.acceptRows(firstRow, rows, rowCount);
       firstRow += rowCount;
     }
-    return maxOpenChunkCount + 1;
   }
 }

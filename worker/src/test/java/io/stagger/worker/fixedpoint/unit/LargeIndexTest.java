@@ -93,8 +93,9 @@ class LargeIndexTest {
     List<Section> totals = relay.combineTotals(outbox.listSections(new int[] {MIDDLE_UNIT}));
     int depth = middle.applyTotals(totals, published).depth();
 
-    // The first edge passes through its chunk, all chunks, the outbox, the relay and the unit.
-    int routeLength = Kernel.CHUNK_EDGES + hubEdges.length / Kernel.CHUNK_EDGES + 1 + 2 + 1 + 2;
+    // The first edge passes through its chunk, the 9 levels above 391 chunks, the outbox, the relay
+    // and the unit.
+    int routeLength = Kernel.CHUNK_EDGES + 9 + 1 + 2 + 1 + 2;
     assertThat(depth).isBetween(routeLength + repeatCount, routeLength + repeatCount + 2);
     assertThat(
             middle.applyTotals(totals, new UnitTotals(0, published.aggregates(), 50_000)).depth())
