@@ -124,8 +124,21 @@ final class LeaderConnection {
         || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
   }
 
+  /** A coordinator that the leader does not reach is no part of its majority, although it votes. */
   List<CoordinatorStatus> getCoordinators() {
-    return startProbes().stream().map(probe -> probe.join().status()).toList();
+    List<CoordinatorStatus> statuses =
+        startProbes().stream().map(probe -> probe.join().status()).toList();
+    boolean hasLeader = statuses.stream().anyMatch(CoordinatorStatus::leader);
+    return statuses.stream()
+        .map(status ->
+            hasLeader
+                    && status.state() == CoordinatorStatus.State.UP
+                    && status.leaderUrl() == null
+                    && !status.leader()
+                ? new CoordinatorStatus(
+                    status.id(), status.url(), CoordinatorStatus.State.RECOVERING, false, null)
+                : status)
+        .toList();
   }
 
   /** Asks all coordinators at once, so that a silent one causes no delay. */

@@ -4,6 +4,7 @@ import io.stagger.coordinator.raft.PeerRequestFilter.CandidateProbe;
 import io.stagger.coordinator.raft.proto.PeerStatus;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -31,6 +32,8 @@ final class PeerConnections implements Closeable {
   private final MemoizedSupplier<GrpcServicesImpl> joinAddressServices;
 
   private final Set<RaftPeerId> knownPeers = ConcurrentHashMap.newKeySet();
+
+  private final Set<String> watchedNodeIds = new HashSet<>();
 
   /** Of the replacements that have not answered at their configured addresses. */
   private final Map<RaftPeerId, String> joinAddresses = new ConcurrentHashMap<>();
@@ -85,6 +88,12 @@ final class PeerConnections implements Closeable {
     PeerIdentity identity = PeerIdentity.of(peer.getId());
     String address = settings.addresses().getOrDefault(identity.getNodeId(), peer.getAddress());
     configuredServices.addRaftPeers(RaftPeer.newBuilder(peer).setAddress(address).build());
+    String nodeId = identity.getNodeId();
+    if (!nodeId.equals(settings.nodeId())
+        && settings.addresses().containsKey(nodeId)
+        && watchedNodeIds.add(nodeId)) {
+      Thread.ofPlatform().daemon().name("raft-peer-watch").start(() -> watchNode(nodeId));
+    }
     if (!identity.isFounding()
         && !identity.getNodeId().equals(settings.nodeId())
         && !address.equals(peer.getAddress())) {
@@ -94,6 +103,31 @@ final class PeerConnections implements Closeable {
           .daemon()
           .name("raft-address-probe")
           .start(() -> probeConfiguredAddress(identity));
+    }
+  }
+
+  /**
+   * Opens new connections whenever a node answers again or with another process. Ratis keeps a
+   * connection whose peer has vanished, and so never resolves that node's name again. The status
+   * client does not keep one.
+   */
+  private void watchNode(String nodeId) {
+    Optional<Long> lastProcessId = Optional.empty();
+    boolean hasAnswered = false;
+    try {
+      while (!closed) {
+        Optional<Long> processId = statusClient.readStatus(nodeId).map(PeerStatus::getProcessId);
+        if (hasAnswered && processId.isPresent() && !processId.equals(lastProcessId)) {
+          knownPeers.stream()
+              .filter(peerId -> PeerIdentity.of(peerId).getNodeId().equals(nodeId))
+              .forEach(configuredServices.getProxies()::resetProxy);
+        }
+        hasAnswered |= processId.isPresent();
+        lastProcessId = processId;
+        Thread.sleep(settings.electionTimeout());
+      }
+    } catch (InterruptedException e) {
+      LOG.warn("The watch of {} has ended: {}", nodeId, e.toString());
     }
   }
 
