@@ -108,7 +108,7 @@ public final class ClusterCommands {
       StaggerClient client = createClient();
       workerIds.forEach(client::drainWorker);
       long startNanos = System.nanoTime();
-      while (!areSafeToStop(client.getCluster())) {
+      while (!areSafeToStop(client.getCluster(), workerIds)) {
         if (System.nanoTime() - startNanos > timeout.toNanos()) {
           throw new StaggerException(
               ErrorCode.DEADLINE_EXCEEDED,
@@ -120,14 +120,16 @@ public final class ClusterCommands {
       return printResult(Map.of("drained", workerIds), "Drained " + String.join(", ", workerIds));
     }
 
-    /** A worker that has stopped meanwhile never becomes DRAINED. */
-    private boolean areSafeToStop(ClusterStatus status) {
+    /** A worker that has stopped or expired meanwhile never becomes DRAINED. */
+    static boolean areSafeToStop(ClusterStatus status, List<String> workerIds) {
       boolean isReplicated =
           status.underReplicatedBlockCount() == 0 && status.unreportedSinceRestore().isEmpty();
-      return status.workers().stream()
-          .filter(worker -> workerIds.contains(worker.id()))
-          .allMatch(worker ->
-              worker.state().equals("DRAINED") || (worker.state().equals("DOWN") && isReplicated));
+      return (isReplicated || status.listWorkerIds().containsAll(workerIds))
+          && status.workers().stream()
+              .filter(worker -> workerIds.contains(worker.id()))
+              .allMatch(worker ->
+                  worker.state().equals("DRAINED")
+                      || (worker.state().equals("DOWN") && isReplicated));
     }
   }
 

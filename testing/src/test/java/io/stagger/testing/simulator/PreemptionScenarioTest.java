@@ -7,6 +7,8 @@ import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.transport.proto.BlockId;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -88,6 +91,49 @@ class PreemptionScenarioTest extends EphemeralScenario {
 
     addWorker();
     awaitExits(List.of(victim), Duration.ofSeconds(5));
+    assertCopyCount(2);
+  }
+
+  @Test
+  void aJobWithFewPartitionsMovesToTheReplacementOfAPool(@TempDir Path directory)
+      throws IOException {
+    kMeans = new KMeansWorkload(directory, simulator.createRandom());
+    startPools(2, 2, 2);
+    importDataset(kMeans.createSpec().putTuning("partitions-per-worker", "1"));
+    IntStream.range(0, 6).forEach(_ -> addWorker());
+    simulator.runFor(Duration.ofSeconds(5));
+    setSlowdown(2000);
+    String jobId = submitJob(attachCentroids(createStoredSpec(kMeans)));
+    runUntil(() -> getLastStage(jobId).isRunning());
+    IntStream.range(0, 2).forEach(_ -> addWorker());
+    runUntil(() -> getState().getWorkers().listSchedulable().size() == 10);
+
+    List<WorkerSlot> victims =
+        IntStream.of(1, 3, 5, 7).mapToObj(cluster.listWorkers()::get).toList();
+    victims.forEach(WorkerSlot::requestStop);
+    runUntil(() -> victims.stream().noneMatch(victim -> victim.getProcess().isAlive()));
+
+    assertThat(getJob(jobId).getStages(0).getAttemptCount()).isEqualTo(2);
+    setSlowdown(1);
+    awaitEnd(jobId);
+    kMeans.checkFinalResult(client.readRound(jobId, false));
+  }
+
+  @Test
+  void aNewLeaderCountsNoCopyOfAWorkerThatHasNotAnswered() {
+    startPools(4, 4, 2);
+    importDatasets(3);
+    WorkerSlot victim = cluster.listWorkers().getFirst();
+    client.call(service -> service.drainWorker("worker-0"));
+    runUntil(() -> !getState().getBlocks().hasNeededCopy("worker-0"));
+    cluster.findLeader().losePower();
+    cluster.listWorkers().get(1).getProcess().pause();
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+
+    victim.requestStop();
+    awaitExits(List.of(victim), NOTICE);
+
+    assertThat(getState().getWorkers().listSchedulable()).hasSize(2);
     assertCopyCount(2);
   }
 

@@ -56,7 +56,10 @@ public final class WorkerDepartures {
     return sessions.getLastHeartbeat(incarnation).getFirstCollectableScope() == 0
         && !state.getBlocks().hasNeededCopy(worker.getInfo().getNodeId())
         && state.getJobs().listRunningStages().stream()
-            .noneMatch(stage -> stage.hasLiveMember(incarnation));
+            .noneMatch(stage -> stage.hasLiveMember(incarnation))
+        // After an election, the stored state counts the copies of processes that are gone.
+        && state.getWorkers().listSchedulable().stream()
+            .allMatch(other -> sessions.hasAnswered(other, 0));
   }
 
   public boolean isRestarting(WorkerRecord worker) {

@@ -127,7 +127,7 @@ final class GridSwitcher {
     }
     SlotTable slots = stage.getSlots();
     state.benefit.updateLoss(computeLostFraction(stage, slots, eligible), slots::isLive, nowNanos);
-    if (hasUnitWithoutStayingSlot(stage, slots)) {
+    if (needsLeavingSlots(stage, slots)) {
       // The notice may end at any time, and the new grid can fetch its blocks by itself.
       requestHandover(state, stage);
     } else if (!state.benefit.isWorthwhile()) {
@@ -181,14 +181,16 @@ final class GridSwitcher {
     return threadCount;
   }
 
-  private static boolean hasUnitWithoutStayingSlot(JobStage stage, SlotTable slots) {
+  /** Returns whether {@link SlotBinder} can never vacate some leaving slot. */
+  private static boolean needsLeavingSlots(JobStage stage, SlotTable slots) {
     // Every unit has a live slot, and the leader asks ten times a second.
     if (slots.getLiveSlots().stream().noneMatch(slots::isLeaving)) {
       return false;
     }
     UnitSlots units = stage.getUnitSlots();
-    return !IntStream.range(0, units.getUnitCount())
-        .allMatch(unit -> units.hasStayingSlot(unit, slots));
+    return !SlotBinder.hasStayingDomains(slots)
+        || !IntStream.range(0, units.getUnitCount())
+            .allMatch(unit -> units.hasStayingSlot(unit, slots));
   }
 
   private static boolean isCurrent(GridPlan plan, Collection<WorkerInfo> workers) {

@@ -101,12 +101,17 @@ final class SlotBinder {
       return false;
     }
     UnitSlots units = stage.getUnitSlots();
-    List<WorkerInfo> staying =
-        slots.getLiveSlots().stream().filter(slots::isStaying).mapToObj(slots::getWorker).toList();
-    return WorkerTable.countFailureDomains(staying) >= BlockClient.DURABLE_COPY_COUNT
+    return hasStayingDomains(slots)
         && IntStream.range(0, units.getUnitCount())
             .filter(unit -> units.homes()[unit] == slot || units.standbys()[unit] == slot)
             .allMatch(unit -> units.hasStayingSlot(unit, slots));
+  }
+
+  /** Returns whether the staying slots span enough failure domains to store a commit. */
+  static boolean hasStayingDomains(SlotTable slots) {
+    List<WorkerInfo> staying =
+        slots.getLiveSlots().stream().filter(slots::isStaying).mapToObj(slots::getWorker).toList();
+    return WorkerTable.countFailureDomains(staying) >= BlockClient.DURABLE_COPY_COUNT;
   }
 
   private boolean hasHandedOver(JobStage stage, SlotTable slots, int slot) {
