@@ -11,12 +11,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes the fixed-size rows of a {@link BinaryLayout}. */
 final class BinaryRowDecoder implements RowDecoder {
   private static final int SAMPLE_ROW_COUNT = 32;
   private static final int MAX_BUFFERED_BYTES = 256 << 20;
+
+  /** Each column of a band is one request to an object store. */
+  private static final int BAND_BYTES = 8 << 20;
 
   private final OpenSplit split;
   private final BinaryLayout layout;
@@ -30,8 +32,11 @@ final class BinaryRowDecoder implements RowDecoder {
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private short[] halves = new short[0];
 
-  /** All elements of a compressed column-major array, whose stream cannot seek. */
-  private byte @Nullable [] bufferedElements;
+  /** Consecutive rows of a column-major array, in that order. */
+  private byte[] band = new byte[0];
+
+  private long bandStartRow;
+  private int bandRowCount;
 
   /** Decodes all columns, but checks the rounding only of those that are selected. */
   BinaryRowDecoder(
@@ -92,7 +97,10 @@ final class BinaryRowDecoder implements RowDecoder {
    */
   private double[] sampleColumn(int column, int rowCount) {
     if (rowCount > 0 && array.isFortranOrder()) {
-      readColumn(column, rowCount);
+      if (bandRowCount == 0) {
+        readBand(rowCount);
+      }
+      selectColumn(column, rowCount);
     }
     int elementBytes = array.getElementBytes();
     double[] sample = new double[rowCount];
@@ -120,6 +128,10 @@ final class BinaryRowDecoder implements RowDecoder {
   public int decodeRows(float[] target, int maxRowCount, IdSink ids) {
     int rowCount = (int) Math.min(maxRowCount, endRow - nextRow);
     if (array.isFortranOrder()) {
+      if (rowCount > 0 && nextRow + rowCount > bandStartRow + bandRowCount) {
+        int batchCount = Math.max(1, BAND_BYTES / Math.max(1, rowCount * layout.getRowBytes()));
+        readBand((int) Math.min((long) batchCount * rowCount, endRow - nextRow));
+      }
       decodeColumnMajor(target, rowCount);
     } else {
       if (nextRow == firstRow) {
@@ -166,21 +178,44 @@ final class BinaryRowDecoder implements RowDecoder {
   }
 
   private void decodeColumnMajor(float[] target, int rowCount) {
-    for (int column = 0; column < dimensionCount; column++) {
-      readColumn(column, rowCount);
+    for (int column = 0; column < dimensionCount && rowCount > 0; column++) {
+      selectColumn(column, rowCount);
       convertElements(target, column, dimensionCount, rowCount);
     }
   }
 
-  private void readColumn(int column, int rowCount) {
-    long offset = (column * layout.getRowCount() + nextRow) * array.getElementBytes();
-    int byteCount = rowCount * array.getElementBytes();
+  /** Points {@link #buffer} at the next rows of {@code column}, which the band must have. */
+  private void selectColumn(int column, int rowCount) {
+    int elementBytes = array.getElementBytes();
+    int offset = (column * bandRowCount + (int) (nextRow - bandStartRow)) * elementBytes;
+    buffer = ByteBuffer.wrap(band).slice(offset, rowCount * elementBytes).order(array.byteOrder());
+  }
+
+  /** Reads the next {@code rowCount} rows, or all rows of a compressed file, which cannot seek. */
+  private void readBand(int rowCount) {
     if (split.isCompressed()) {
-      bufferedElements = bufferedElements == null ? readAllElements() : bufferedElements;
-      buffer =
-          ByteBuffer.wrap(bufferedElements).slice((int) offset, byteCount).order(array.byteOrder());
-    } else if (readBytes(array.dataStart() + offset, byteCount) < byteCount) {
-      throw split.createError("the file is truncated in column index " + column);
+      band = readAllElements();
+      bandRowCount = (int) layout.getRowCount();
+      return;
+    }
+    int columnBytes = rowCount * array.getElementBytes();
+    if (band.length < columnBytes * dimensionCount) {
+      band = new byte[columnBytes * dimensionCount];
+    }
+    bandStartRow = nextRow;
+    bandRowCount = rowCount;
+    boolean isContiguous = rowCount == layout.getRowCount();
+    for (int column = 0; column < dimensionCount; column++) {
+      long position =
+          array.dataStart() + (column * layout.getRowCount() + nextRow) * array.getElementBytes();
+      if (!isContiguous) {
+        split.declareSequentialRange(position, position + columnBytes);
+      }
+      ByteBuffer target = ByteBuffer.wrap(band, column * columnBytes, columnBytes);
+      split.read(position, target);
+      if (target.hasRemaining()) {
+        throw split.createError("the file is truncated in column index " + column);
+      }
     }
   }
 

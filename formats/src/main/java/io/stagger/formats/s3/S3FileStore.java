@@ -71,7 +71,9 @@ public final class S3FileStore implements FileStore {
     if (!location.endsWith("/")) {
       Optional<S3Objects.Entry> object = getObjects().findObject(parsed);
       if (entries.isEmpty()) {
-        return object.map(this::describeFile).stream().toList();
+        return object.isEmpty()
+            ? List.of()
+            : List.of(describeFile(getObjects().confirmSize(object.get())));
       }
       // Some programs mark a directory with an empty object.
       if (object.isPresent() && object.get().size() > 0) {

@@ -54,6 +54,23 @@ final class S3Objects {
     });
   }
 
+  /**
+   * Returns {@code object} with the size that a response with a body states. A HEAD response that
+   * ends inside its Content-Length states too small a size, and nothing else shows that.
+   */
+  Entry confirmSize(Entry object) throws IOException {
+    if (object.size() == 0) {
+      return object;
+    }
+    String range = requestRange(object.location(), 0, 1).response().contentRange();
+    return range == null || range.endsWith("/*")
+        ? object
+        : new Entry(
+            object.location(),
+            Long.parseLong(range.substring(range.indexOf('/') + 1)),
+            object.fingerprint());
+  }
+
   /** A policy that allows only the prefix {@code key/} hides whether {@code key} is an object. */
   private Optional<Entry> findListedObject(S3Location location) {
     if (location.isInDirectoryBucket()) {
@@ -116,14 +133,7 @@ final class S3Objects {
 
   /** Reads the non-empty range from {@code start} inclusive to {@code end} exclusive. */
   ByteBuffer readRange(Entry object, long start, long end) throws IOException {
-    S3Location location = object.location();
-    ResponseBytes<GetObjectResponse> response =
-        translateErrors(() ->
-            client.getObjectAsBytes(request ->
-                request
-                    .bucket(location.bucket())
-                    .key(location.key())
-                    .range("bytes=" + start + "-" + (end - 1))));
+    ResponseBytes<GetObjectResponse> response = requestRange(object.location(), start, end);
     if (computeFingerprint(response.response().eTag()) != object.fingerprint()
         || !hasObjectSize(response.response(), object.size())
         || response.asByteBuffer().remaining() != end - start) {
@@ -132,7 +142,16 @@ final class S3Objects {
     return response.asByteBuffer();
   }
 
-  /** A HEAD response that ends inside its Content-Length states too small a size. */
+  private ResponseBytes<GetObjectResponse> requestRange(S3Location location, long start, long end)
+      throws IOException {
+    return translateErrors(() ->
+        client.getObjectAsBytes(request ->
+            request
+                .bucket(location.bucket())
+                .key(location.key())
+                .range("bytes=" + start + "-" + (end - 1))));
+  }
+
   private static boolean hasObjectSize(GetObjectResponse response, long size) {
     String range = response.contentRange();
     return range == null || range.endsWith("/" + size) || range.endsWith("/*");

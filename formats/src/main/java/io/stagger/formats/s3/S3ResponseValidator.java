@@ -44,10 +44,17 @@ final class S3ResponseValidator implements ExecutionInterceptor {
 
   @Override
   public void afterUnmarshalling(Context.AfterUnmarshalling context, ExecutionAttributes ignored) {
-    if (!isComplete(context.response(), context.httpResponse())) {
+    SdkHttpResponse header = context.httpResponse();
+    if (header.firstMatchingHeader("ETag").filter(S3ResponseValidator::isTruncatedTag).isPresent()
+        || !isComplete(context.response(), header)) {
       throw RetryableException.create(
           "the server sent an incomplete " + context.response().getClass().getSimpleName());
     }
+  }
+
+  /** Some servers omit both quotes. */
+  private static boolean isTruncatedTag(String entityTag) {
+    return entityTag.isEmpty() || entityTag.chars().filter(letter -> letter == '"').count() == 1;
   }
 
   private static boolean isComplete(SdkResponse response, SdkHttpResponse header) {

@@ -72,6 +72,24 @@ class S3ListingTest {
         .isEqualTo(List.of("1\t2\n", "3\t4\n").subList(0, expectedCount));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Content-Length: 120\r\nETag: ",
+        "Content-Length: 120\r\nETag: \"",
+        "ETag: \"1\"\r\nContent-Length: 12"
+      })
+  void readsAnObjectWhoseHeaderEndsInsideAValue(String header) throws IOException {
+    String content = "1\t2\n".repeat(30);
+    server.putObject("object", content);
+    server.setResponseFilter((request, response) ->
+        request.startsWith("HEAD /bucket/object ") && request.contains("attempt=1;")
+            ? "HTTP/1.1 200 OK\r\nConnection: close\r\n" + header
+            : response);
+
+    assertThat(readInput("object")).containsExactly(content);
+  }
+
   @Test
   void retriesAResponseThatEndsInsideADate() throws IOException {
     server.setResponseFilter((request, response) ->

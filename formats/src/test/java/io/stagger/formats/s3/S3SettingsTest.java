@@ -212,8 +212,8 @@ class S3SettingsTest {
                   request,
                   exchange.getRequestHeaders().getFirst("Authorization"),
                   new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+      exchange.getResponseHeaders().add("ETag", "1");
       if (request.startsWith("HEAD")) {
-        exchange.getResponseHeaders().add("ETag", "1");
         exchange.getResponseHeaders().add("Content-Length", "4");
         exchange.sendResponseHeaders(request.endsWith("day-1.tsv") ? 200 : 404, -1);
       } else {
