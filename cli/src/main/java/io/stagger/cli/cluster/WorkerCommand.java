@@ -54,7 +54,7 @@ public final class WorkerCommand extends ClusterCommand {
     Settings settings =
         ForegroundWorker.addDefaults(cluster.readSettings(node).withOverrides(overrides));
     if (ForegroundWorker.isSizingRun()) {
-      System.out.println(ForegroundWorker.formatJvmOptions(settings));
+      ForegroundWorker.writeJvmOptions(settings);
       return ExitCodes.SUCCESS;
     }
     NodeMain.runWorker(cluster, node, settings);

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -32,6 +34,9 @@ public record Settings(Map<String, String> values) {
   private static final long MIN_WARM_UP_BYTES = 1536 * MIB;
   private static final long JVM_OVERHEAD_BYTES = 48 * MIB;
   private static final int DEFAULT_WORKER_PORT = 7410;
+
+  private static final Pattern HEAP_OPTION =
+      Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)(\\d{1,15})([kmgtKMGT]?)");
 
   /** Set by Kubernetes, by ECS, and by Podman, systemd and deploy/Dockerfile. */
   private static final List<String> CONTAINER_VARIABLES =
@@ -160,7 +165,7 @@ public record Settings(Map<String, String> values) {
 
   /** Returns what one worker may allocate, heap and native memory together. */
   long getWorkerDataBytes() {
-    return getWorkerMemoryBytes() - JVM_OVERHEAD_BYTES;
+    return Math.min(getWorkerMemoryBytes() - JVM_OVERHEAD_BYTES, getHeapLimitBytes());
   }
 
   String getMachineFailureDomain() throws IOException {
@@ -193,13 +198,34 @@ public record Settings(Map<String, String> values) {
           ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
               .getTotalMemorySize();
       long reservedBytes = COORDINATOR_RESERVE_BYTES * (isLocal() ? getCoordinators().size() : 1);
-      byteCount = (machineBytes / 100 * 88 - reservedBytes) / Math.max(1, parseWorkerCount(0));
+      long shareBytes =
+          (machineBytes / 100 * 88 - reservedBytes) / Math.max(1, parseWorkerCount(0));
+      byteCount =
+          Math.min(shareBytes - JVM_OVERHEAD_BYTES, getHeapLimitBytes()) + JVM_OVERHEAD_BYTES;
     } else if (text.matches("\\d{1,7}[mMgG]")) {
       int shift = text.toLowerCase(Locale.ROOT).endsWith("g") ? 30 : 20;
       byteCount = Long.parseLong(text.substring(0, text.length() - 1)) << shift;
     } else {
       throw StaggerException.invalidInput(
           "--worker-memory must be a size such as 512m or 4g, but is '%s'".formatted(text));
+    }
+    return byteCount;
+  }
+
+  static boolean isHeapOption(String option) {
+    return HEAP_OPTION.matcher(option).matches();
+  }
+
+  /** Returns the last {@code -Xmx} of the user's options, or the greatest long. */
+  private long getHeapLimitBytes() {
+    long byteCount = Long.MAX_VALUE;
+    for (String option : getList("worker-java-option")) {
+      Matcher matcher = HEAP_OPTION.matcher(option);
+      if (matcher.matches()) {
+        int shift =
+            10 * List.of("", "k", "m", "g", "t").indexOf(matcher.group(2).toLowerCase(Locale.ROOT));
+        byteCount = Long.parseLong(matcher.group(1)) << shift;
+      }
     }
     return byteCount;
   }
