@@ -29,6 +29,8 @@ workerPools:
     cpu: 4
     memory: 16Gi
     disk: 100Gi
+    # Empty for the default class. Its file systems must have a size of their own.
+    storageClassName: ""
     ephemeral: true
     # The time that a deleted pod has to hand over its work and blocks.
     gracePeriodSeconds: 120

@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import socket
 import ssl
 import subprocess
 import tarfile
@@ -29,11 +30,15 @@ def hosts():
     return [f"{prefix}.{index}" for index in range(1, 10)]
 
 
-def render_chart(values):
+def render_objects(values):
     command = ["helm", "template", "stagger", DEPLOY / "helm", "--namespace=search", "-f", "-"]
     values = json.dumps({"image": "stagger"} | values)
     text = subprocess.run(command, input=values, text=True, capture_output=True, check=True).stdout
-    workloads = [item for item in yaml.safe_load_all(text) if item and "template" in item["spec"]]
+    return [item for item in yaml.safe_load_all(text) if item]
+
+
+def render_chart(values):
+    workloads = [item for item in render_objects(values) if "template" in item["spec"]]
     return sorted(workloads, key=lambda item: item["metadata"]["name"])
 
 
@@ -96,6 +101,71 @@ def test_chart_refuses_pools_with_and_without_a_failure_domain():
         render_chart({"workerPools": pools})
 
     assert "failureDomain in every worker pool" in failure.value.stderr
+
+
+def test_no_disk_limit_of_a_pod_is_hidden_from_its_worker():
+    _, pool = render_chart({"workerPools": [POOL | {"name": "spot", "ephemeral": True}]})
+
+    (volume,) = [
+        item for item in pool["spec"]["template"]["spec"]["volumes"] if item["name"] == "data"
+    ]
+
+    assert "emptyDir" not in volume
+    claim = volume["ephemeral"]["volumeClaimTemplate"]["spec"]
+    assert claim["resources"]["requests"]["storage"] == POOL["disk"]
+
+
+@pytest.mark.parametrize("grace_seconds", [30, 900])
+def test_rollouts_and_node_drains_wait_for_each_handover(grace_seconds):
+    spot = POOL | {"name": "spot", "ephemeral": True, "gracePeriodSeconds": grace_seconds}
+    values = {"workerPools": [spot, POOL | {"name": "stored"}]}
+    _, *pools = render_chart(values)
+    deployment = pools[0]["spec"]
+    (container,) = deployment["template"]["spec"]["containers"]
+
+    assert deployment["strategy"]["rollingUpdate"] == {"maxUnavailable": 0, "maxSurge": 1}
+    delay_seconds = container["readinessProbe"]["initialDelaySeconds"]
+    assert grace_seconds <= delay_seconds < deployment["progressDeadlineSeconds"]
+    pod_labels = [pool["spec"]["template"]["metadata"]["labels"].items() for pool in pools]
+    assert [
+        item["spec"]["maxUnavailable"]
+        for item in render_objects(values)
+        if item["kind"] == "PodDisruptionBudget"
+        and all(item["spec"]["selector"]["matchLabels"].items() <= labels for labels in pod_labels)
+    ] == [1]
+
+
+def test_systemd_waits_longer_than_a_handover():
+    timeouts = re.findall(r"(?m)^TimeoutStopSec=(\d+)$", (DEPLOY / "stagger.service").read_text())
+
+    assert [int(timeout) > 120 for timeout in timeouts] == [True]
+
+
+def test_a_failed_node_does_not_end_the_allocation():
+    assert re.search(r"(?m)^#SBATCH .*--no-kill", (DEPLOY / "stagger.sbatch").read_text())
+
+
+@pytest.mark.parametrize(
+    ("java_options", "arguments"),
+    [("-Xlog:gc", []), ("-Xmx300m", []), ("-verbose:gc -Xmx300m", ["--worker-memory=4g"])],
+)
+def test_worker_starts_with_java_options(tmp_path, hosts, java_options, arguments):
+    initialization = ["cluster", "init", "--coordinator-hosts", hosts[0]]
+    subprocess.run([STAGGER, *initialization, "--cluster", tmp_path], check=True)
+    command = [STAGGER, "worker", "--cluster", tmp_path, "--failure-domain=a", "--warm-up=false"]
+    command += [f"--host={hosts[1]}", f"--bind-host={hosts[1]}", "--worker-threads=2", *arguments]
+    environment = ENVIRONMENT | {"STAGGER_JAVA_OPTIONS": java_options}
+
+    def is_listening():
+        with socket.socket() as client:
+            return client.connect_ex((hosts[1], 7410)) == 0
+
+    with subprocess.Popen(command, env=environment) as worker:
+        try:
+            wait_until(lambda: worker.poll() is not None or is_listening())
+            assert worker.poll() is None
+        finally:
+            worker.kill()
 
 
 @pytest.mark.filterwarnings("ignore::urllib3.exceptions.InsecureRequestWarning")
@@ -161,7 +231,8 @@ def test_batch_script_runs_a_night_and_removes_its_cluster(tmp_path, hosts):
         "scontrol": 'tr , "\\n" <<<"$3"',
         "srun": """
             while [[ $1 == --* ]]; do shift; done
-            trap 'kill $(jobs -p); wait' EXIT
+            # Like srun, this answers SIGTERM by killing its tasks.
+            trap 'kill -KILL $(jobs -p); exit 1' TERM
             for host in ${SLURM_JOB_NODELIST//,/ }; do
               STAGGER_START_OPTIONS="--bind-host $host --worker-memory 400m" \\
                 SLURMD_NODENAME=$host SLURM_CPUS_ON_NODE=2 "$@" &

@@ -26,7 +26,7 @@ initContainers:
       - { name: cluster, mountPath: /etc/stagger, readOnly: true }
 {{- end }}
 
-{{/* This and the next two take the settings of the coordinators or of a worker pool. */}}
+{{/* This and the next three take the settings of the coordinators or of a worker pool. */}}
 {{- define "stagger.placement" -}}
 nodeSelector: {{ toJson (.nodeSelector | default dict) }}
 tolerations: {{ toJson (.tolerations | default list) }}
@@ -37,12 +37,19 @@ resources:
   limits: { cpu: {{ .cpu | quote }}, memory: {{ .memory | quote }} }
 {{- end }}
 
+{{- define "stagger.claimSpec" -}}
+spec:
+  accessModes: [ReadWriteOnce]
+  resources: { requests: { storage: {{ .disk | quote }} } }
+  {{- with .storageClassName }}
+  storageClassName: {{ . | quote }}
+  {{- end }}
+{{- end }}
+
 {{- define "stagger.volumeClaim" -}}
 volumeClaimTemplates:
   - metadata: { name: data }
-    spec:
-      accessModes: [ReadWriteOnce]
-      resources: { requests: { storage: {{ .disk | quote }} } }
+    {{- include "stagger.claimSpec" . | nindent 4 }}
 {{- end }}
 
 {{/* Takes the name of a StatefulSet. Its pods must resolve each other before they are ready. */}}

@@ -1,8 +1,15 @@
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: { name: {{ printf "%s-worker" .Release.Name | quote }} }
+spec:
+  maxUnavailable: 1
+  selector: { matchLabels: { stagger/worker-of: {{ .Release.Name | quote }} } }
 {{- range $pool := .Values.workerPools }}
 {{- if ne (empty $pool.failureDomain) (empty (first $.Values.workerPools).failureDomain) }}
 {{- fail "set failureDomain in every worker pool or in none, since a node must have only one" }}
 {{- end }}
 {{- $name := printf "%s-worker-%s" $.Release.Name $pool.name }}
+{{- $graceSeconds := $pool.gracePeriodSeconds | default 120 | int }}
 {{- if not $pool.ephemeral }}
 ---
 {{ include "stagger.headlessService" $name }}
@@ -14,7 +21,10 @@ metadata: { name: {{ $name | quote }} }
 spec:
   replicas: {{ $pool.replicas }}
   selector: { matchLabels: { app: {{ $name | quote }} } }
-  {{- if not $pool.ephemeral }}
+  {{- if $pool.ephemeral }}
+  strategy: { rollingUpdate: { maxUnavailable: 0, maxSurge: 1 } }
+  progressDeadlineSeconds: {{ add $graceSeconds 600 }}
+  {{- else }}
   serviceName: {{ $name | quote }}
   podManagementPolicy: Parallel
   {{- include "stagger.volumeClaim" $pool | nindent 2 }}
@@ -23,6 +33,7 @@ spec:
     metadata:
       labels:
         app: {{ $name | quote }}
+        stagger/worker-of: {{ $.Release.Name | quote }}
         {{- with $pool.failureDomain }}
         stagger/failure-domain: {{ . | quote }}
         {{- end }}
@@ -30,7 +41,7 @@ spec:
       {{- include "stagger.podSetup" $ | nindent 6 }}
       {{- include "stagger.placement" $pool | nindent 6 }}
       serviceAccountName: {{ $.Values.serviceAccountName | quote }}
-      terminationGracePeriodSeconds: {{ $pool.gracePeriodSeconds | default 120 }}
+      terminationGracePeriodSeconds: {{ $graceSeconds }}
       topologySpreadConstraints:
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1
@@ -69,6 +80,10 @@ spec:
             - {{ toJson . }}
             {{- end }}
           {{- include "stagger.resources" $pool | nindent 10 }}
+          # Kubernetes stops the next pod once a new one is ready, even if the last is still handing over.
+          readinessProbe:
+            tcpSocket: { port: {{ $.Values.workerPort }} }
+            initialDelaySeconds: {{ $graceSeconds }}
           volumeMounts:
             - { name: data, mountPath: /var/lib/stagger }
             {{- range $.Values.volumeMounts }}
@@ -77,7 +92,11 @@ spec:
       volumes:
         - { name: cluster, secret: { secretName: {{ $.Values.clusterSecret | quote }} } }
         {{- if $pool.ephemeral }}
-        - { name: data, emptyDir: { sizeLimit: {{ $pool.disk | quote }} } }
+        # A worker cannot see the limit of an emptyDir, above which the kubelet evicts it at once.
+        - name: data
+          ephemeral:
+            volumeClaimTemplate:
+              {{- include "stagger.claimSpec" $pool | nindent 14 }}
         {{- end }}
         {{- range $.Values.volumes }}
         - {{ toJson . }}
