@@ -16,4 +16,4 @@
 
 **Cost.** An ephemeral pool needs a storage class. A rollout takes a grace period for each pod, and a new pod is not ready for as long, although it works at once.
 
-**Tests.** In `test_deployment.py`, the tests of the disk limit, of rollouts, of systemd and of a failed node failed before. The stand-in for `srun` now kills its tasks at `SIGTERM`.
+**Tests.** In `test_deployment.py`, the tests of the disk limit, of rollouts, of systemd and of a failed node failed before. So did the test of the batch script, once the stand-in for `srun` killed its tasks at `SIGTERM`.
