@@ -31,9 +31,11 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
   private final RowSample.@Nullable Selection sample;
 
   private final PointRows sampledPoints;
-  private final PartitionSearch search;
   private final int[] combinedLabels;
   private final long[] combinedInertia;
+
+  /** Null until it is needed, and after a last round that labels all rows without it. */
+  private @Nullable PartitionSearch search;
 
   // The results of the last map.
   private int[] labels = new int[0];
@@ -53,7 +55,6 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
             ? null
             : context.sample.selectRows(partition.firstRow(), partition.rowCount());
     sampledPoints = sample == null ? points : points.selectRows(sample.rows());
-    search = new PartitionSearch(sampledPoints, context.search);
     combinedLabels = new int[partition.rowCount()];
     Arrays.fill(combinedLabels, NO_LABEL);
     combinedInertia = new long[context.inertiaFormat.getRowLength()];
@@ -81,7 +82,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
     if (model instanceof KMeansModel.Lloyd lloyd) {
       context.centroidCopier.prepareCopy(lloyd.centroids());
       if (choosePruning(lloyd) == Pruning.SORTED) {
-        search.renewExpiringBounds(lloyd.computeId(), lloyd.centroids());
+        getSearch().renewExpiringBounds(lloyd.computeId(), lloyd.centroids());
       }
     } else if (model instanceof KMeansModel.Seeding seeding
         && seeding.centroids().getCount() > 0
@@ -89,7 +90,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
         && context.settings.maxRounds() > 0) {
       // The rounds of the first seed and of a pilot are too short: the principal axes would delay
       // the next maps.
-      search.cachePanels();
+      getSearch().cachePanels();
     }
   }
 
@@ -108,19 +109,27 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   private int[] findLabels(KMeansModel.Lloyd model) {
     if (model.isLastRound() && (sample != null || model.updateCount() == 0)) {
+      search = null;
       return PartitionSearch.findLabelsOnce(
           points, context.search, model.computeId(), model.centroids());
     }
-    search.updateLabels(model.computeId(), model.centroids(), choosePruning(model));
+    getSearch().updateLabels(model.computeId(), model.centroids(), choosePruning(model));
     if (sample == null) {
-      return search.getLabels();
+      return getSearch().getLabels();
     }
     int[] allLabels = new int[partition.rowCount()];
     Arrays.fill(allLabels, NO_LABEL);
     for (int index = 0; index < sample.rows().length; index++) {
-      allLabels[sample.rows()[index]] = search.getLabels()[index];
+      allLabels[sample.rows()[index]] = getSearch().getLabels()[index];
     }
     return allLabels;
+  }
+
+  private PartitionSearch getSearch() {
+    if (search == null) {
+      search = new PartitionSearch(sampledPoints, context.search);
+    }
+    return search;
   }
 
   /** Labels of round 0 refer to seeds, which are single points, so they give a poor order. */
@@ -170,7 +179,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   @Override
   public ByteBuffer encodeCache() {
-    long boundBytes = search.computeBoundBytes();
+    long boundBytes = getSearch().computeBoundBytes();
     boolean hasBounds = context.shape.transfersBounds() && boundBytes <= MAX_BOUND_BYTES;
     int byteCount =
         combinedLabels.length * Integer.BYTES
@@ -180,7 +189,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
     PackedInts.writeValues(combinedLabels, getLabelBitCount(), target);
     Arrays.stream(combinedInertia).forEach(target::putLong);
     if (hasBounds) {
-      search.writeBounds(target);
+      getSearch().writeBounds(target);
     }
     return target.flip();
   }
@@ -190,12 +199,13 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
     ByteBuffer source = encoded.slice().order(ByteOrder.LITTLE_ENDIAN);
     PackedInts.readValues(source, getLabelBitCount(), combinedLabels);
     Arrays.setAll(combinedInertia, _ -> source.getLong());
-    search.suggestLabels(
-        sample == null
-            ? combinedLabels
-            : Arrays.stream(sample.rows()).map(row -> combinedLabels[row]).toArray());
+    getSearch()
+        .suggestLabels(
+            sample == null
+                ? combinedLabels
+                : Arrays.stream(sample.rows()).map(row -> combinedLabels[row]).toArray());
     if (source.hasRemaining()) {
-      search.readBounds(source);
+      getSearch().readBounds(source);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.stagger.algorithms.kmeans.centroids;
 
 import io.stagger.algorithms.kmeans.kernel.VectorDistance;
+import io.stagger.api.points.PointPartition;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,12 +35,24 @@ public final class Centroids {
     if (metric == Metric.EUCLIDEAN) {
       return this;
     }
-    PointRows rows = PointRows.of(values, dimensionCount, metric, sourceName);
     float[] prepared = new float[values.length];
-    for (int row = 0; row < getCount(); row++) {
-      rows.copyRow(row, prepared, row * dimensionCount);
+    for (int firstRow = 0; firstRow < getCount(); firstRow += PointPartition.MAX_ROW_COUNT) {
+      int rowCount = Math.min(PointPartition.MAX_ROW_COUNT, getCount() - firstRow);
+      PointRows rows = viewRows(firstRow, rowCount, metric, sourceName);
+      for (int row = 0; row < rowCount; row++) {
+        rows.copyRow(row, prepared, (firstRow + row) * dimensionCount);
+      }
     }
     return new Centroids(prepared, dimensionCount);
+  }
+
+  /** Returns up to {@link PointPartition#MAX_ROW_COUNT} rows, without copying them. */
+  public PointRows viewRows(int firstRow, int rowCount, Metric metric, String sourceName) {
+    long rowBytes = (long) dimensionCount * Float.BYTES;
+    MemorySegment rows =
+        MemorySegment.ofArray(values).asSlice(firstRow * rowBytes, rowCount * rowBytes);
+    return new PointRows(
+        new PointPartition(firstRow, rowCount, dimensionCount, rows), metric, sourceName);
   }
 
   public int getCount() {

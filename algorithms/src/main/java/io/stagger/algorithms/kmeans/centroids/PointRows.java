@@ -26,7 +26,6 @@ public final class PointRows {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
   private final PointPartition partition;
-  private final Metric metric;
   private final String sourceName;
 
   /** The partition's row of each row, or null if they are the same. */
@@ -39,7 +38,10 @@ public final class PointRows {
   private final ShortBuffer storedHalves;
   private final short[] halves;
 
-  /** The norm of each cosine row, or 0 before its first read. Empty for Euclidean rows. */
+  /**
+   * The norm of each cosine row of the partition, or 0 before its first read. Views share it. Empty
+   * for Euclidean rows.
+   */
   private final double[] norms;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing prefetches.
@@ -47,13 +49,16 @@ public final class PointRows {
 
   /** {@code sourceName} names the rows in the error message for a zero vector. */
   public PointRows(PointPartition partition, Metric metric, String sourceName) {
-    this(partition, metric, sourceName, null);
+    this(
+        partition,
+        sourceName,
+        null,
+        new double[metric == Metric.COSINE ? partition.rowCount() : 0]);
   }
 
   private PointRows(
-      PointPartition partition, Metric metric, String sourceName, int @Nullable [] selectedRows) {
+      PointPartition partition, String sourceName, int @Nullable [] selectedRows, double[] norms) {
     this.partition = partition;
-    this.metric = metric;
     this.selectedRows = selectedRows;
     this.sourceName = sourceName;
     MemorySegment values = partition.getStoredValues();
@@ -62,7 +67,7 @@ public final class PointRows {
     storedFloats = viewBytes(ValueType.FLOAT32).asFloatBuffer();
     storedHalves = viewBytes(ValueType.FLOAT16).asShortBuffer();
     halves = new short[storedHalves.hasRemaining() ? partition.dimensionCount() : 0];
-    norms = new double[metric == Metric.COSINE ? getRowCount() : 0];
+    this.norms = norms;
   }
 
   /** Wraps the row-major {@code values}. */
@@ -76,7 +81,7 @@ public final class PointRows {
 
   /** Returns a view of the ascending {@code rows} of the partition. */
   public PointRows selectRows(int[] rows) {
-    return new PointRows(partition, metric, sourceName, rows);
+    return new PointRows(partition, sourceName, rows, norms);
   }
 
   public int getRowCount() {
@@ -145,10 +150,11 @@ public final class PointRows {
   }
 
   private void normalizeRow(int row, float[] values, int fromIndex, int toIndex) {
-    if (norms[row] == 0) {
-      norms[row] = computeNorm(row, values, fromIndex, toIndex);
+    int storedRow = getStoredRow(row);
+    if (norms[storedRow] == 0) {
+      norms[storedRow] = computeNorm(row, values, fromIndex, toIndex);
     }
-    double norm = norms[row];
+    double norm = norms[storedRow];
     for (int index = fromIndex; index < toIndex; index++) {
       values[index] = (float) (values[index] / norm);
     }

@@ -7,6 +7,7 @@ import static io.stagger.algorithms.kmeans.kernel.VectorShapes.LANES;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Screens the centroids for a <em>group</em> of panels. They share their bounds, and each batch of
@@ -17,6 +18,14 @@ public final class GroupScreen {
 
   /** Survivors that are not deferred lower the thresholds, so they wait for no whole batch. */
   private static final int MIN_IMMEDIATE_COUNT = 12;
+
+  /** Takes the candidates of a panel that has no capacity for more, before they are dropped. */
+  public interface OverflowHandler {
+    /**
+     * The batch is as after {@link ScoreBatch#findAmbiguousColumns}, which gave {@code columns}.
+     */
+    void handleOverflow(int panelIndex, int columns);
+  }
 
   final RowBatch rows;
   final ScoreBatch[] batches = new ScoreBatch[MAX_GROUP_ROW_COUNT / WIDTH];
@@ -38,9 +47,15 @@ public final class GroupScreen {
   private boolean findsCandidates;
   private int survivorCount;
   private Panel[] panels = new Panel[0];
+  private final int dimensionCount;
+  private @Nullable OverflowHandler overflowHandler;
+
+  /** During an overflow, the other panels still need the loaded {@link #rows}. */
+  private @Nullable RowBatch overflowRows;
 
   public GroupScreen(int centroidCount, int dimensionCount) {
     rows = new RowBatch(centroidCount, dimensionCount);
+    this.dimensionCount = dimensionCount;
     isLabel = new byte[centroidCount];
     PanelBuffer remainderBuffer = new PanelBuffer(Math.ceilDiv(dimensionCount, Integer.BYTES));
     Arrays.setAll(batches, _ -> new ScoreBatch(rows, remainderBuffer, dimensionCount));
@@ -48,6 +63,11 @@ public final class GroupScreen {
 
   public ScoreBatch getBatch(int panelIndex) {
     return batches[panelIndex];
+  }
+
+  /** Without a handler, the caller must check {@link ScoreBatch#hasCapacity} for each screening. */
+  public void setOverflowHandler(@Nullable OverflowHandler handler) {
+    overflowHandler = handler;
   }
 
   /** Returns the largest norm of the group. */
@@ -328,7 +348,20 @@ public final class GroupScreen {
     if (negativeRows != 0 && findsCandidates) {
       batch.reserveCandidates();
       VectorScores.addCandidates(batch, panel, centroids, fromIndex, negativeRows);
+      if (!batch.hasCapacity(0)) {
+        flushCandidates(centroids, panelIndex);
+      }
     }
+  }
+
+  private void flushCandidates(EncodedCentroids centroids, int panelIndex) {
+    if (overflowRows == null) {
+      overflowRows = new RowBatch(0, dimensionCount);
+    }
+    ScoreBatch batch = batches[panelIndex];
+    int columns = batch.findAmbiguousColumns(panels[panelIndex], centroids, overflowRows);
+    Objects.requireNonNull(overflowHandler).handleOverflow(panelIndex, columns);
+    batch.candidateCount = 0;
   }
 
   private void screenPrefixes(EncodedCentroids prefixes, int fromIndex, int rowCount) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * a centroid whose score may be below the threshold of some point of the panel.
  */
 public final class ScoreBatch {
+  /** Bounds the arrays of candidates, however few centroids the products can exclude. */
+  public static final int MAX_CANDIDATE_COUNT = 2560;
+
   /** Fewer float32 rows and their candidates are quicker to read than the remainder of a panel. */
   private static final int MIN_REFINED_COLUMN_COUNT = 4;
 
@@ -65,10 +68,17 @@ public final class ScoreBatch {
     return deferred;
   }
 
+  /** Returns whether {@code count} more candidates can be added without an overflow. */
+  public boolean hasCapacity(int count) {
+    return candidateCount + count + MAX_ROW_COUNT <= MAX_CANDIDATE_COUNT;
+  }
+
   /** Makes room for the candidates among one batch of rows. */
   void reserveCandidates() {
     if (candidateCount + MAX_ROW_COUNT > candidates.length) {
-      candidates = Arrays.copyOf(candidates, 2 * (candidateCount + MAX_ROW_COUNT));
+      candidates =
+          Arrays.copyOf(
+              candidates, Math.min(MAX_CANDIDATE_COUNT, 2 * (candidateCount + MAX_ROW_COUNT)));
       candidateMasks = new int[candidates.length];
       candidateScores = Arrays.copyOf(candidateScores, candidates.length * WIDTH);
     }
@@ -78,13 +88,18 @@ public final class ScoreBatch {
    * Sets {@link #candidateMasks} and {@link #labels}. Returns the columns with several candidates.
    */
   public int findAmbiguousColumns(Panel panel, EncodedCentroids centroids) {
+    return findAmbiguousColumns(panel, centroids, rows);
+  }
+
+  /** Overwrites the selection and the products of {@code scratchRows}. */
+  int findAmbiguousColumns(Panel panel, EncodedCentroids centroids, RowBatch scratchRows) {
     int columns = VectorScores.matchCandidates(this, -1);
     if (panel.remainder == null
         || !centroids.hasRemainders
         || Integer.bitCount(columns) < MIN_REFINED_COLUMN_COUNT) {
       return columns;
     }
-    refineCandidates(panel, panel.remainder, centroids, columns);
+    refineCandidates(panel, panel.remainder, centroids, columns, scratchRows);
     return VectorScores.matchCandidates(this, columns);
   }
 
@@ -101,9 +116,9 @@ public final class ScoreBatch {
 
   /** Keeps the candidates of {@code columns}, with intervals that are a hundred times narrower. */
   private void refineCandidates(
-      Panel panel, Panel remainder, EncodedCentroids centroids, int columns) {
+      Panel panel, Panel remainder, EncodedCentroids centroids, int columns, RowBatch scratchRows) {
     Multiplier multiplier = centroids.multiplier;
-    int[] selected = rows.selected;
+    int[] selected = scratchRows.selected;
     multiplier.loadPanel(remainder, remainderBuffer);
     int oldCount = candidateCount;
     candidateCount = 0;
@@ -115,16 +130,23 @@ public final class ScoreBatch {
         rowCount += Math.min(1, Integer.bitCount(candidateMasks[index] & columns));
       }
       if (rowCount > 0) {
-        multiplier.loadRows(centroids, rows, 0, rowCount);
+        multiplier.loadRows(centroids, scratchRows, 0, rowCount);
         multiplier.multiplyRows(
-            centroids, rows, 0, rowCount, remainderBuffer, rows.remainderProductAddress);
+            centroids,
+            scratchRows,
+            0,
+            rowCount,
+            remainderBuffer,
+            scratchRows.remainderProductAddress);
         for (int row = 0; row < rowCount; row++) {
           candidates[candidateCount + row] = selected[row];
           selected[row] += centroids.capacity;
         }
-        multiplier.loadRows(centroids, rows, 0, rowCount);
-        multiplier.multiplyRows(centroids, rows, 0, rowCount, buffer, rows.productAddress);
-        VectorScores.refineScores(this, panel, remainder, centroids, candidateRows, rowCount);
+        multiplier.loadRows(centroids, scratchRows, 0, rowCount);
+        multiplier.multiplyRows(
+            centroids, scratchRows, 0, rowCount, buffer, scratchRows.productAddress);
+        VectorScores.refineScores(
+            this, scratchRows, panel, remainder, centroids, candidateRows, rowCount);
         candidateCount += rowCount;
       }
     }

@@ -84,6 +84,7 @@ final class VectorScores {
    */
   static void refineScores(
       ScoreBatch batch,
+      RowBatch rows,
       Panel panel,
       Panel remainder,
       EncodedCentroids centroids,
@@ -102,9 +103,9 @@ final class VectorScores {
       FloatVector residuals = FloatVector.fromArray(FLOATS, panel.residuals, column).mul(2);
       FloatVector remainderResiduals =
           FloatVector.fromArray(FLOATS, remainder.residuals, column).mul(2);
-      long address = (batch.rows.productAddress + (long) column * Integer.BYTES) & ADDRESS_MASK;
+      long address = (rows.productAddress + (long) column * Integer.BYTES) & ADDRESS_MASK;
       long remainderAddress =
-          (batch.rows.remainderProductAddress + (long) column * Integer.BYTES) & ADDRESS_MASK;
+          (rows.remainderProductAddress + (long) column * Integer.BYTES) & ADDRESS_MASK;
       for (int row = 0; row < count; row++) {
         int centroid = batch.candidates[batch.candidateCount + row];
         float norm = centroids.norms[centroid];

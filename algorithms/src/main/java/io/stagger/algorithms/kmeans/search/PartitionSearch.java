@@ -282,6 +282,9 @@ public final class PartitionSearch {
     private long scoreCount;
     private long distanceCount;
 
+    /** Whether {@link #labels} may have the nearest of some dropped candidates of this group. */
+    private boolean hasOverflowed;
+
     // The pairs of a panel and a centroid whose prefixes were multiplied, and those that survived.
     private long prefixCount;
     private long survivorCount;
@@ -377,6 +380,12 @@ public final class PartitionSearch {
       Panel[] groupPanels = loadGroup(group);
       boolean usesPrefixes = loadPrefixesIfUseful();
       int count = centroidCount;
+      int firstIndex = group * groupRowCount;
+      hasOverflowed = false;
+      screen.setOverflowHandler((panel, columns) -> {
+        hasOverflowed = true;
+        chooseLabels(screen.getBatch(panel), columns, firstIndex + panel * WIDTH);
+      });
       if (bounds == null) {
         screen.screenRange(encoding, 0, centroidCount);
       } else {
@@ -390,10 +399,13 @@ public final class PartitionSearch {
         screen.screenLabels(encoding);
         count = screen.screenFailures(encoding, index.getDrifts(), groupBounds);
       }
+      // The screen outlives this search, and must not keep its caches reachable.
+      screen.setOverflowHandler(null);
       recordProducts(group, count, usesPrefixes);
       for (int panel = 0; panel < groupPanels.length; panel++) {
-        chooseLabels(
-            screen.getBatch(panel), groupPanels[panel], group * groupRowCount + panel * WIDTH);
+        ScoreBatch batch = screen.getBatch(panel);
+        int columns = batch.findAmbiguousColumns(groupPanels[panel], encoding);
+        chooseLabels(batch, columns, firstIndex + panel * WIDTH);
       }
     }
 
@@ -420,13 +432,25 @@ public final class PartitionSearch {
       scoreCount += (long) multipliedCount * getRowCount(group);
     }
 
-    private void chooseLabels(ScoreBatch batch, Panel panel, int firstIndex) {
-      int columns = batch.findAmbiguousColumns(panel, encoding);
+    private void chooseLabels(ScoreBatch batch, int columns, int firstIndex) {
       distanceCount +=
           scratch.nearest().chooseLabels(batch, columns, index.centroids, rows, order, firstIndex);
       for (int column = 0; column < WIDTH; column++) {
-        labels[order[firstIndex + column]] = batch.labels[column];
+        int row = order[firstIndex + column];
+        labels[row] =
+            hasOverflowed ? chooseNearer(row, batch.labels[column]) : batch.labels[column];
       }
+    }
+
+    /** Applies the reference rule to the label of {@code row} and to {@code centroid}. */
+    private int chooseNearer(int row, int centroid) {
+      rows.copyRow(row, scratch.point(), 0);
+      double distance = index.centroids.computeSquaredDistance(centroid, scratch.point());
+      double labelDistance = index.centroids.computeSquaredDistance(labels[row], scratch.point());
+      if (distance == labelDistance) {
+        return Math.min(centroid, labels[row]);
+      }
+      return distance < labelDistance ? centroid : labels[row];
     }
 
     /** Puts the panels and labels of {@code group} in the screen, and returns the panels. */

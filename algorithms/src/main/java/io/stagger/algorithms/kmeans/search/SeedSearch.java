@@ -11,7 +11,6 @@ import io.stagger.algorithms.kmeans.kernel.Panel;
 import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
 import io.stagger.api.exact.ParallelLoop;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * A growing list of seeds, and the {@link SeedDistance} of points to its full batches. Threads may
@@ -21,6 +20,9 @@ public final class SeedSearch {
   public static final int CHUNK_SIZE = GroupScreen.MAX_GROUP_ROW_COUNT;
 
   public static final int BATCH_SIZE = 256;
+
+  /** The seeds of one screening. A distance needs all candidates of a batch at once. */
+  private static final int SCREENED_SEED_COUNT = 4 * BATCH_SIZE;
 
   final SearchContext context;
   final Centroids seeds;
@@ -119,8 +121,8 @@ public final class SeedSearch {
         batch -> {
           SearchScratch scratch =
               context.acquireScratch(
-                  PointRows.of(values, dimensionCount, Metric.EUCLIDEAN, "the seeds")
-                      .selectRows(IntStream.range(0, Math.min(toRow, BATCH_SIZE)).toArray()));
+                  new Centroids(values, dimensionCount)
+                      .viewRows(0, Math.min(toRow, BATCH_SIZE), Metric.EUCLIDEAN, "the seeds"));
           int firstRow = fromRow + batch * BATCH_SIZE;
           target.encodeRange(
               values, firstRow, Math.min(toRow, firstRow + BATCH_SIZE), scratch.encoder());
@@ -150,19 +152,36 @@ public final class SeedSearch {
     }
     screen.loadGroup(panels, context.fastestMultiplier);
     screen.limitThresholds(encoding, distances);
-    screen.screenRange(encoding, 0, endSeed);
     SeedDistance distance = new SeedDistance(context.estimator, seeds);
-    for (int panel = 0; panel < panels.length; panel++) {
-      ScoreBatch batch = screen.getBatch(panel);
-      batch.findAmbiguousColumns(panels[panel], encoding);
-      int[] candidates = new int[batch.candidateCount];
-      for (int row = panel * WIDTH; row < Math.min(distances.length, (panel + 1) * WIDTH); row++) {
-        int count = batch.listCandidates(row % WIDTH, candidates);
-        if (count > 0) {
-          points.copyRow(row, distance.point, 0);
-          distances[row] = distance.lowerDistance(distances[row], candidates, count, endSeed);
+    for (int fromSeed = 0; fromSeed < endSeed; fromSeed += SCREENED_SEED_COUNT) {
+      int toSeed = Math.min(endSeed, fromSeed + SCREENED_SEED_COUNT);
+      screen.screenRange(encoding, fromSeed, toSeed);
+      for (int panel = 0; panel < panels.length; panel++) {
+        ScoreBatch batch = screen.getBatch(panel);
+        if (toSeed == endSeed || !batch.hasCapacity(SCREENED_SEED_COUNT)) {
+          batch.findAmbiguousColumns(panels[panel], encoding);
+          applyCandidates(batch, points, panel * WIDTH, distances, distance, endSeed);
         }
       }
     }
+  }
+
+  /** Lowers the {@code distances} of the panel at {@code firstRow}, and drops its candidates. */
+  private static void applyCandidates(
+      ScoreBatch batch,
+      PointRows points,
+      int firstRow,
+      float[] distances,
+      SeedDistance distance,
+      int endSeed) {
+    int[] candidates = new int[batch.candidateCount];
+    for (int row = firstRow; row < Math.min(distances.length, firstRow + WIDTH); row++) {
+      int count = batch.listCandidates(row % WIDTH, candidates);
+      if (count > 0) {
+        points.copyRow(row, distance.point, 0);
+        distances[row] = distance.lowerDistance(distances[row], candidates, count, endSeed);
+      }
+    }
+    batch.candidateCount = 0;
   }
 }

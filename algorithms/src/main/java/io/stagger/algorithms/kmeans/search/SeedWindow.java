@@ -22,7 +22,10 @@ public final class SeedWindow {
   /** The products within a window grow with the square of its size. */
   public static final int MAX_POINT_COUNT = 8 * CHUNK_SIZE;
 
-  /** The centroids that the context of the search needs for a window. */
+  /**
+   * The centroids that the context of the search needs for a window. All of them may be candidates,
+   * so they must fit {@link ScoreBatch#MAX_CANDIDATE_COUNT}.
+   */
   public static final int MAX_ROW_COUNT = MAX_POINT_COUNT + SeedSearch.BATCH_SIZE;
 
   private static final int NO_SEED = -1;
