@@ -45,12 +45,17 @@ public final class ExactRoundStage extends RuntimeStage {
           long requiredBytes = estimateMemory(job, worker);
           context.reportModelMemory(requiredBytes);
           requireMemory(requiredBytes, worker);
-          StageServices services =
-              new StageServices(context, topology, messenger, detector, executor, checkpointer);
-          runner =
-              new JobRunner<>(services, WholeModelJob.toShardedJob(job), points, () -> lossEpoch);
-          runner.start();
+          new PointMemory(context, points, worker.getMemoryBytes(), requiredBytes)
+              .trimCache(maxRowCount -> startRunner(job, maxRowCount));
         });
+  }
+
+  private void startRunner(ExactRoundJob<?> job, long maxRowCount) {
+    StageServices services =
+        new StageServices(
+            context, topology, messenger, detector, executor, checkpointer, maxRowCount);
+    runner = new JobRunner<>(services, WholeModelJob.toShardedJob(job), points, () -> lossEpoch);
+    runner.start();
   }
 
   @Override

@@ -124,7 +124,7 @@ final class RoundDriver<M>
             points::getBlock,
             BlockContent.class,
             block -> block);
-    store = new SliceStore<>(topology, ownership, layout, loader, points);
+    store = new SliceStore<>(topology, ownership, layout, loader, points, services.maxRowCount());
     IntPredicate needsBackups = reassigns ? detector::isSuspected : _ -> false;
     RowPool rowPool = new RowPool();
     scheduler =

@@ -25,7 +25,7 @@ public final class PointLayout {
   private static final int VERSION = 1;
 
   /** Labels and bounds do not shrink with the dimension count. */
-  private static final int MIN_STATE_BYTES_PER_POINT = 36;
+  public static final int MIN_STATE_BYTES_PER_POINT = 36;
 
   private final Manifest manifest;
   private final PointDataset dataset;

@@ -12,9 +12,12 @@ import io.stagger.worker.node.StageHarness;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -32,6 +35,10 @@ class BoundedTablesTest {
     /** The mappers, and the tables to which they have added. */
     final List<WeakReference<Object>> references = new ArrayList<>();
 
+    /** The tables in which the dense row has memory of its own. */
+    final Set<Object> filledTables = Collections.newSetFromMap(new WeakHashMap<>());
+
+    int filledTableCount;
     int mapCount;
     private final HashChainJob cachingJob = new HashChainJob(0, true);
     private final Predicate<PointPartition> hasCache;
@@ -69,6 +76,12 @@ class BoundedTablesTest {
               references.add(new WeakReference<>(target));
               delegate.combine(target);
               target.addRow(DENSE_KEY, denseRow, 1);
+              if (denseRow[0] != 0
+                  && target.getOrCreateRow(DENSE_KEY + 1, DENSE_ROW_LENGTH)[0] == 0
+                  && filledTables.add(target)) {
+                filledTableCount++;
+              }
+              target.removeRow(DENSE_KEY + 1);
               Arrays.fill(denseRow, 0);
             }
 
@@ -123,6 +136,23 @@ class BoundedTablesTest {
                             delivery.message().getPartial().getRole()),
                     Collectors.counting()));
     assertThat(backupCounts.values()).isNotEmpty().allMatch(count -> count <= 4);
+  }
+
+  @Test
+  void rebuildsAndBackupsOfLargeSumsFillNoTableOfTheirOwn() {
+    DenseJob job = new DenseJob(5, _ -> true);
+    ExactScenario scenario = new ExactScenario(new StageHarness(2, 2), 2, 64, job);
+    scenario.useShardedJob(64 << 20, 1);
+    scenario.startAttempt();
+    scenario.runUntilRound(3);
+    job.filledTableCount = 0;
+
+    scenario.harness.getProcess(1).pause();
+    scenario.harness.runUntil(() -> scenario.taskCounts.getOrDefault("rebuild", 0) >= 60);
+
+    assertThat(job.filledTableCount).isBetween(1, ExactRoundJob.MAX_TABLE_COUNT);
+    scenario.harness.getProcess(1).resume();
+    scenario.finishAndVerify();
   }
 
   static LongStream listSeeds() {

@@ -38,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -90,6 +91,9 @@ final class ExactScenario {
 
   long rebuildMicros = COSTLY_REBUILD_MICROS;
   long encodeStatesMicros = 500;
+
+  /** Gets the context of each stage before that is created. */
+  Consumer<StageContext> contextObserver = _ -> {};
 
   /** Whether a moved slice's state has its whole cache. If not, its first map costs a rebuild. */
   private boolean sendsWholeCache;
@@ -234,6 +238,7 @@ final class ExactScenario {
 
     ObservedStage(StageContext context) {
       worker = context.getWorkerIndex();
+      contextObserver.accept(context);
       stage = new ExactRoundStage(context);
     }
 

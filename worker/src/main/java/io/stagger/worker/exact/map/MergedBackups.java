@@ -22,11 +22,17 @@ final class MergedBackups {
   /** With 128 slices for each thread, separate backups take at most 4 MiB for each thread. */
   private static final int MAX_SEPARATE_TABLE_BYTES = 32 << 10;
 
+  private static final int MAX_THREAD_TABLE_BYTES = 1 << 20;
   private static final int ROW_OVERHEAD_BYTES = 80;
   private static final int MAX_BATCH_COUNT = 2;
 
   private final SequencedMap<Key, SliceBatch> openBatches = new LinkedHashMap<>();
   private final BitSet mergedSlices = new BitSet();
+
+  /** Returns whether a job's tables may be too large for each thread to fill one of its own. */
+  static boolean isAlwaysMerged(long fullTableBytes) {
+    return fullTableBytes > MAX_THREAD_TABLE_BYTES;
+  }
 
   static boolean needsMerge(RowTable sums) {
     sums.removeZeroRows();

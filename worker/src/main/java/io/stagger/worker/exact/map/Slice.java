@@ -8,7 +8,9 @@ import io.stagger.worker.exact.state.RoundState;
 import io.stagger.worker.runtime.RetainedPart;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +102,7 @@ final class Slice<M> {
         mapper.addChanges(previousModel, previousSums);
         sums.addAll(previousSums, -1);
       } else if (previousModel != null && baseRound != state.round() - 1) {
-        mapper.addChanges(previousModel, new RowTable());
+        mapper.addChanges(previousModel, createDiscardedTable());
       }
       mapper.addChanges(state.model(), sums);
       List<RetainedPart> resultParts =
@@ -115,5 +117,11 @@ final class Slice<M> {
       }
       return new Output(hasCache, resultParts);
     };
+  }
+
+  /** Nothing reads its sums, so all rows of one length share their memory. */
+  private static RowTable createDiscardedTable() {
+    Map<Integer, long[]> rowsByLength = new ConcurrentHashMap<>();
+    return new RowTable(length -> rowsByLength.computeIfAbsent(length, long[]::new));
   }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs this worker's slices in the current round. It also computes the slices of suspected owners,
- * as backups.
+ * as backups, if their state fits in memory.
  */
 public final class SliceScheduler<M> {
   /** The rest of the stage. */
@@ -71,6 +71,7 @@ public final class SliceScheduler<M> {
   private SliceBatch ownedBatch = new SliceBatch(false, new RowTable());
   private MergedBackups mergedBackups = new MergedBackups();
   private boolean hasSealedBatch;
+  private boolean hasBackupMemory;
 
   /** Also counts the tasks of earlier rounds. */
   private int taskCount;
@@ -121,6 +122,7 @@ public final class SliceScheduler<M> {
     mergedBackups = new MergedBackups();
     startedSlices.clear();
     combinedSlices.clear();
+    updateBackupMemory();
     store.evictStaleCaches(this::isComputed);
     updatePendingSlices();
     initialSliceCount = countPendingSlices();
@@ -128,6 +130,7 @@ public final class SliceScheduler<M> {
 
   /** Applies changes of ownership and suspicion to the queue. */
   public void updatePendingSlices() {
+    updateBackupMemory();
     pendingByPartition.clear();
     pendingCounts.clear();
     for (Slice<M> slice : store.listSlices()) {
@@ -258,6 +261,15 @@ public final class SliceScheduler<M> {
   }
 
   private boolean isComputed(int slice) {
+    return hasBackupMemory ? isOwnedOrSuspected(slice) : ownership.isOwned(slice);
+  }
+
+  /** The backups of only some slices would not end a round. */
+  private void updateBackupMemory() {
+    hasBackupMemory = store.hasMemoryFor(this::isOwnedOrSuspected);
+  }
+
+  private boolean isOwnedOrSuspected(int slice) {
     int owner = ownership.getOwner(slice);
     return owner == topology.getLocalWorker() || needsBackups.test(owner);
   }
@@ -344,11 +356,13 @@ public final class SliceScheduler<M> {
   /** The task adds to {@code sharedBatch}, unless it is a backup with small sums. */
   private Callable<TaskResult> createTask(
       Slice<M> slice, PointPartition points, SliceBatch sharedBatch) {
-    RowTable sums = sharedBatch.isBackup() ? new RowTable() : sharedBatch.getSums();
+    boolean hasOwnTable =
+        sharedBatch.isBackup() && !MergedBackups.isAlwaysMerged(state.job().estimateSumBytes());
+    RowTable sums = hasOwnTable ? new RowTable() : sharedBatch.getSums();
     Callable<Slice.Output> roundTask = slice.createRoundTask(state, points, sums);
     return () -> {
       Slice.Output output = roundTask.call();
-      if (sharedBatch.isBackup()) {
+      if (hasOwnTable) {
         if (!MergedBackups.needsMerge(sums)) {
           return new TaskResult(output, sums);
         }

@@ -33,6 +33,10 @@ public final class SliceStore<M> {
   private final SliceLayout layout;
   private final PartitionLoader<BlockContent> loader;
   private final PointLayout points;
+
+  /** The number of points whose state fits in memory. Only a loss makes a worker exceed it. */
+  private final long maxRowCount;
+
   private final Map<Integer, Slice<M>> slices = new TreeMap<>();
 
   /** The other slot of each partition that is assigned to this worker's slot. */
@@ -51,7 +55,9 @@ public final class SliceStore<M> {
       OwnershipTable ownership,
       SliceLayout layout,
       PartitionLoader<BlockContent> loader,
-      PointLayout points) {
+      PointLayout points,
+      long maxRowCount) {
+    this.maxRowCount = maxRowCount;
     this.topology = topology;
     this.ownership = ownership;
     this.layout = layout;
@@ -171,7 +177,30 @@ public final class SliceStore<M> {
     return block.verifyAfter(rows.getStoredValues(), taskFactory.apply(rows));
   }
 
-  /** A home keeps all of its caches, because even a stale one shortens a later map. */
+  /** Returns whether the state of the slices that {@code isComputed} accepts fits in memory. */
+  boolean hasMemoryFor(IntPredicate isComputed) {
+    return countSpareRows(isComputed) >= 0;
+  }
+
+  /** Returns how many more slices this worker has the memory to own. */
+  long countSpareSlices() {
+    long maxSliceRowCount = streamRemoteSlices().mapToLong(this::getRowCount).max().orElse(0);
+    return Math.max(0, countSpareRows(ownership::isOwned)) / Math.max(1, maxSliceRowCount);
+  }
+
+  private long countSpareRows(IntPredicate hasState) {
+    return maxRowCount
+        - slices.keySet().stream().filter(hasState::test).mapToLong(this::getRowCount).sum();
+  }
+
+  private long getRowCount(int slice) {
+    return Math.ceilDiv(
+        points.getRowCount(ownership.getPartition(slice)), layout.slicesPerPartition());
+  }
+
+  /**
+   * While they fit, a home keeps all of its caches, because even a stale one shortens a later map.
+   */
   void evictStaleCaches(IntPredicate isComputed) {
     long computedCount = slices.keySet().stream().filter(isComputed::test).count();
     slices.values().stream()
@@ -181,6 +210,10 @@ public final class SliceStore<M> {
         .skip(computedCount * MAX_STALE_CACHE_PERCENT / 100)
         .toList()
         .forEach(slice -> slices.put(slice.id, new Slice<>(slice.id)));
+    if (!hasMemoryFor(id -> isComputed.test(id) || getSlice(id).getMappedRound() >= 0)) {
+      slices.replaceAll((id, slice) ->
+          isComputed.test(id) || slice.getMappedRound() < 0 ? slice : new Slice<>(id));
+    }
   }
 
   private void addPartitionIfLocal(int partition) {

@@ -103,12 +103,13 @@ public final class SliceWorkload<M> implements Workload {
     return 1;
   }
 
-  /** Memory sets no limit, since points are mapped from blocks that this worker holds already. */
+  /** Points are mapped from blocks that this worker holds already, but their state needs memory. */
   @Override
   public double getAcceptableWork() {
     boolean isGuess =
         !scheduler.getState().isAbsolute() && scheduler.getTimes().isRestoreCostGuessed();
-    return isGuess ? executor.getThreadCount() : Double.POSITIVE_INFINITY;
+    return (double)
+        Math.min(store.countSpareSlices(), isGuess ? executor.getThreadCount() : Long.MAX_VALUE);
   }
 
   @Override
