@@ -6,6 +6,8 @@ import io.stagger.worker.graphimport.pieces.IdPool;
 import io.stagger.worker.graphimport.pieces.PageCodec;
 import io.stagger.worker.graphimport.pieces.PieceWriter;
 import io.stagger.worker.graphimport.pieces.TextIdPool;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
  * Accumulates parsed rows as one page, which is small enough to stay in the CPU cache. Where a page
@@ -20,7 +22,13 @@ final class PageBuffer {
   private final boolean hasEdges;
   private final PageCodec codec;
 
-  /** Without {@code hasEdges}, each row has one id and becomes a run without edges. */
+  /** The ids of a page without edges. No cut could divide the repeats of one id among tasks. */
+  private final LongSet listedIds = new LongOpenHashSet();
+
+  /**
+   * Without {@code hasEdges}, each row has one id, and each distinct id becomes a run without
+   * edges.
+   */
   PageBuffer(boolean textIds, boolean weighted, boolean hasEdges) {
     this.hasEdges = hasEdges;
     pool = IdPool.create(textIds);
@@ -57,8 +65,11 @@ final class PageBuffer {
     if (hasEdges) {
       appendEdges(batch.sources, batch.targets, batch.values, firstRow, endRow);
     } else {
-      System.arraycopy(batch.sources, firstRow, runs.sources, runs.runCount, endRow - firstRow);
-      runs.runCount += endRow - firstRow;
+      for (int row = firstRow; row < endRow; row++) {
+        if (listedIds.add(batch.sources[row])) {
+          runs.sources[runs.runCount++] = batch.sources[row];
+        }
+      }
     }
     return endRow;
   }
@@ -106,6 +117,7 @@ final class PageBuffer {
   }
 
   void clearRows() {
+    listedIds.clear();
     runs.runCount = 0;
     if (pool instanceof TextIdPool text) {
       text.clearIds();

@@ -15,10 +15,8 @@ import io.stagger.worker.runtime.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +29,13 @@ import org.jspecify.annotations.Nullable;
 final class TaskQueue {
   /** With less, the messages of an all-to-all fetch would cost more than its bytes. */
   private static final long MIN_BATCH_BYTES_PER_WORKER = 512 << 10;
+
+  /**
+   * The limit of the inputs of all running tasks, relative to that of the loads. Tasks of the
+   * planned size stay below it. One that cannot be divided, such as that of a hub, may exceed it,
+   * and then runs alone.
+   */
+  private static final double RUNNING_BYTES_PER_LOADED_BYTE = 1.5;
 
   private enum State {
     QUEUED,
@@ -72,7 +77,10 @@ final class TaskQueue {
   private final ReportBuffer reporter;
   private final List<Entry> entries = new ArrayList<>();
   private final List<Load> loads = new ArrayList<>();
-  private final Set<TaskRun> runs = new LinkedHashSet<>();
+
+  /** The input bytes of each run, including cancelled ones that have not ended. */
+  private final Map<TaskRun, Long> runs = new LinkedHashMap<>();
+
   private final Map<TaskKey, TaskReport> reports = new LinkedHashMap<>();
 
   TaskQueue(
@@ -136,7 +144,7 @@ final class TaskQueue {
   }
 
   void cancelRuns() {
-    runs.forEach(TaskRun::cancel);
+    runs.keySet().forEach(TaskRun::cancel);
   }
 
   /** Starts all loads and tasks that can start. */
@@ -151,11 +159,12 @@ final class TaskQueue {
 
   private void startRuns() {
     for (Load load : List.copyOf(loads)) {
-      if (!canStartRun()) {
-        return;
-      } else if (load.batch.isComplete()) {
+      if (load.batch.isComplete()) {
         for (Entry entry : List.copyOf(load.entries)) {
-          if (entry.state == State.LOADING && canStartRun()) {
+          if (entry.state == State.LOADING) {
+            if (!canStartRun(entry.inputBytes)) {
+              return;
+            }
             if (load.entries.size() == load.taskCount && entry.equals(load.entries.getFirst())) {
               entry.times.setFetchNanos(load.batch.replyNanos - load.batch.requestNanos);
             }
@@ -166,8 +175,13 @@ final class TaskQueue {
     }
   }
 
-  private boolean canStartRun() {
-    return runs.size() < executor.getThreadCount() && !blockWriter.isFull();
+  private boolean canStartRun(long inputBytes) {
+    long runningBytes = runs.values().stream().mapToLong(Long::longValue).sum();
+    return runs.size() < executor.getThreadCount()
+        && !blockWriter.isFull()
+        && (runs.isEmpty()
+            || runningBytes + inputBytes
+                <= (long) (RUNNING_BYTES_PER_LOADED_BYTE * (double) maxLoadedBytes));
   }
 
   /**
@@ -190,7 +204,8 @@ final class TaskQueue {
     long byteCount = selected.stream().mapToLong(entry -> entry.inputBytes).sum();
     // A running task's input counts against the task's own memory.
     if (waitingLoadCount > 1
-        || (byteCount > freeBytes && (waitingLoadCount > 0 || !canStartRun()))) {
+        || (byteCount > freeBytes
+            && (waitingLoadCount > 0 || !canStartRun(selected.getFirst().inputBytes)))) {
       return false;
     }
     List<InputRange> ranges = new ArrayList<>();
@@ -229,7 +244,7 @@ final class TaskQueue {
     TaskRun run = new TaskRun(entry.key, entry.ranges, batch, store);
     entry.state = State.RUNNING;
     entry.run = run;
-    runs.add(run);
+    runs.put(run, entry.inputBytes);
     Phase phase = chain.getPhase(entry.key.phase());
     host.prepareTask(
         phase,

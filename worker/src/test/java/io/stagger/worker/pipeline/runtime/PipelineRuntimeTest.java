@@ -42,6 +42,19 @@ class PipelineRuntimeTest {
         .allMatch(run -> run.slot() == run.task() * WORKER_COUNT / TASK_COUNT);
   }
 
+  /** Each task of the second phase reads over 4,000 bytes, and each worker has 8 on 4 threads. */
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 1 << 20})
+  void aTaskWithAnOversizedInputRunsAlone(int bufferBytes) {
+    PipelineScenario threaded = new PipelineScenario(1, 2, 4, 2, 16);
+    threaded.bufferBytes = bufferBytes;
+    threaded.startPipeline();
+
+    long taskDurationCount = threaded.verifyResult().dividedBy(PipelineScenario.TASK_DURATION);
+
+    assertThat(taskDurationCount >= 2 + 8).isEqualTo(bufferBytes == 2000);
+  }
+
   @Test
   void messagesDoNotGrowWithTasksTimesWorkers() {
     int workerCount = 40;

@@ -49,6 +49,7 @@ final class PipelineScenario implements AutoCloseable {
   IntFunction<BitSet> readers;
 
   IntFunction<OutputStore> storeFactory;
+  long bufferBytes = 1 << 20;
   private final HashPhase firstPhase;
   private final List<OutputStore> stores = new ArrayList<>();
   private long startNanos;
@@ -119,7 +120,7 @@ final class PipelineScenario implements AutoCloseable {
                   context),
               this,
               store,
-              1 << 20);
+              bufferBytes);
     }
 
     @Override
