@@ -239,10 +239,15 @@ public record ClusterDirectory(Path path) {
           "--failure-domain is %s, but this machine's workers are running in %s; run 'cluster stop' first"
               .formatted(updated.getMachineFailureDomain(), previous.getMachineFailureDomain()));
     }
-    stored
-        .withOverrides(overrides)
-        .withOverrides(Map.of("workers", Integer.toString(workerCount), "host", updated.getHost()))
-        .writeFile(path.resolve(MACHINE_FILE));
+    Settings next =
+        stored
+            .withOverrides(overrides)
+            .withOverrides(
+                Map.of("workers", Integer.toString(workerCount), "host", updated.getHost()));
+    // A worker must also start on a full disk, since only it can free its blocks.
+    if (!next.equals(stored)) {
+      next.writeFile(path.resolve(MACHINE_FILE));
+    }
   }
 
   /** Lists this machine's coordinators, and then its workers. Empty before the first start. */

@@ -6,6 +6,7 @@ import io.stagger.client.StaggerClient;
 import io.stagger.client.model.ClusterStatus;
 import io.stagger.client.model.CoordinatorStatus;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -124,8 +125,10 @@ public final class NodeLauncher {
     Files.createDirectories(node.directory());
     Process process =
         NodeCommandLine.createProcessBuilder(node, cluster.readSettings(node), attached).start();
-    try {
-      Files.writeString(node.getPidFile(), process.pid() + "\n");
+    // Unlike a truncation, this keeps the file's page on a full disk.
+    try (var pidFile = new RandomAccessFile(node.getPidFile().toFile(), "rw")) {
+      pidFile.write((process.pid() + "\n").getBytes(StandardCharsets.US_ASCII));
+      pidFile.setLength(pidFile.getFilePointer());
     } catch (IOException e) {
       // Nothing could find or stop this process, and each retry would add another.
       process.destroyForcibly();
