@@ -64,6 +64,7 @@ public final class Leader {
   private final ViewBuilder views;
   private final ConditionWaiters waiters;
   private final OutputDeleter outputDeleter;
+  private final LinkChecker linkChecker;
   private boolean reconcileRequested;
   private boolean hasUnreconciledEntry;
   private boolean stopped;
@@ -80,6 +81,7 @@ public final class Leader {
     monitor = new JobMonitor(term, sessions);
     waiters = new ConditionWaiters(term.getLoop());
     outputDeleter = new OutputDeleter(term, waiters);
+    linkChecker = new LinkChecker(term, waiters);
     domainProbe = new FailureDomainProbe(term, sessions, directives, waiters);
     admission = new Admission(term, sessions);
     repair = new RepairScheduler(term, sessions, departures, random, settings.copyCount());
@@ -139,6 +141,10 @@ public final class Leader {
     return leases;
   }
 
+  LinkChecker getLinkChecker() {
+    return linkChecker;
+  }
+
   OutputDeleter getOutputDeleter() {
     return outputDeleter;
   }
@@ -164,6 +170,7 @@ public final class Leader {
         commits.onCopyResult(sender, message.getCopyResult());
       }
       case DIRECTORY_REPORT -> outputDeleter.recordReport(sender, message.getDirectoryReport());
+      case RESOLVED_PATH -> linkChecker.recordAnswer(sender, message.getResolvedPath());
       case IS_BUSY -> sessions.recordBusySignal(sender.incarnation());
       case LEADERLESS_WORKER_COUNT -> {}
       case BODY_NOT_SET -> LOG.warn("ignoring an unknown control message from {}", sender);

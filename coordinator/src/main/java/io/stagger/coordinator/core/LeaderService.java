@@ -216,7 +216,17 @@ final class LeaderService implements ClusterService {
   public CompletableFuture<List<Match>> listOutputs(OutputQuery query) {
     return startCall((leader, call) ->
         call.runAfterUpgrade(
-            leader, () -> call.future.complete(query.selectOutputs(leader.getTerm().getState()))));
+            leader,
+            () -> {
+              List<Match> matches = query.selectOutputs(leader.getTerm().getState());
+              if (query instanceof OutputQuery.ByPath byPath
+                  && !byPath.allowsUnverified()
+                  && !matches.isEmpty()) {
+                leader.getLinkChecker().checkMatch(matches.getFirst(), call.future);
+              } else {
+                call.future.complete(matches);
+              }
+            }));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.stagger.coordinator.core;
 
 import io.stagger.coordinator.core.term.ConditionWaiters;
 import io.stagger.coordinator.core.term.Term;
+import io.stagger.coordinator.metadata.OutputCatalog;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.DirectoryDeletion;
 import io.stagger.transport.proto.DirectoryReport;
@@ -48,7 +49,9 @@ final class OutputDeleter {
                 .setRequestId(requestId)
                 .setLocation(output.getLocation())
                 .setPathHash(output.getPathHash())
-                .setGeneration(output.getGeneration())
+                .setRealPath(output.getRealPath())
+                .addGenerations(output.getGeneration())
+                .addAllGenerations(OutputCatalog.listEarlierGenerations(output))
                 .build(),
             new HashMap<>());
     deletionsById.put(requestId, deletion);

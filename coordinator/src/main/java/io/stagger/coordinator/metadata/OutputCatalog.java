@@ -28,7 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutputCatalog {
   /** A record with the normalized path by which it was found. */
-  public record Match(String path, PublishedOutput output) {}
+  public record Match(String path, PublishedOutput output) {
+    /** Returns whether {@code path} had a symbolic link at the time of the export. */
+    public boolean isByLink() {
+      return OutputGenerations.hashRealPath(path) != output.getPathHash();
+    }
+  }
 
   private static final int DIRECTIVE_PAGE_SIZE = 100;
 
@@ -186,7 +191,7 @@ public final class OutputCatalog {
   }
 
   /** Returns a record without a generation if there is none. */
-  PublishedOutput getOutput(long pathHash) {
+  public PublishedOutput getOutput(long pathHash) {
     PublishedOutput output = outputsByPathHash.get(pathHash);
     return output == null ? PublishedOutput.newBuilder().setPathHash(pathHash).build() : output;
   }

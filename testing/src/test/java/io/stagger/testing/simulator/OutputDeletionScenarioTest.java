@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deletion removes only the directories that are at the path while the request runs. */
 class OutputDeletionScenarioTest extends OutputScenario {
@@ -39,7 +38,6 @@ class OutputDeletionScenarioTest extends OutputScenario {
   }
 
   @Test
-  @ExpectedToFail("A record has only one machine's real path")
   void aDeletionFollowsEachMachinesLink() throws IOException {
     for (int host = 0; host < 3; host++) {
       Path target = Files.createDirectory(getPath(host, "disk-" + host));
@@ -88,6 +86,20 @@ class OutputDeletionScenarioTest extends OutputScenario {
     restartOnly(0, 1, 2);
 
     deleteOutput(OUTPUT);
+
+    assertThat(getPath(2, "data")).isEmptyDirectory();
+  }
+
+  @Test
+  void anEarlierGenerationThatAHostHasKeptIsRemovedToo() throws IOException {
+    stopWorkers(2);
+    Files.writeString(getPath(2, OUTPUT + "/notes.txt"), "text");
+    exportJob(awaitEnd(submitJob(workload.createSpec())).getId(), OUTPUT);
+    restartOnly(0, 1, 2);
+    assertThat(deleteOutput(OUTPUT)).containsExactly("host-2");
+    Files.delete(getPath(2, OUTPUT + "/notes.txt"));
+
+    assertThat(deleteOutput(OUTPUT)).isEmpty();
 
     assertThat(getPath(2, "data")).isEmptyDirectory();
   }

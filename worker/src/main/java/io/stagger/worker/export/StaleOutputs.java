@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,12 +47,18 @@ public final class StaleOutputs {
   /** The last publication of each path, if it could not be applied. */
   private final Map<Long, PublishedOutput> failedByPathHash = new ConcurrentHashMap<>();
 
+  private volatile Set<String> mountPoints = Set.of();
   private boolean isLoaded;
 
   /** {@code stateFile} stores the applied publications; null if the worker has no directory. */
   public StaleOutputs(FileAccess files, @Nullable Path stateFile) {
     this.files = files;
     this.stateFile = stateFile;
+  }
+
+  /** Sets the directories that no user can rename. Does not block. */
+  public void setMountPoints(Set<String> paths) {
+    mountPoints = Set.copyOf(paths);
   }
 
   /** Applies {@code outputs}, oldest first, and returns whether any was new. Blocks. */
@@ -97,7 +104,33 @@ public final class StaleOutputs {
   }
 
   private static String findLocation(PublishedOutput output) {
-    return output.getGeneration() > 0 ? output.getLocation() : output.getAttempts(0).getLocation();
+    if (output.getGeneration() == 0) {
+      return output.getAttempts(0).getLocation();
+    }
+    // A link in the location may have moved since the export.
+    return output.getRealPath().isEmpty() ? output.getLocation() : output.getRealPath();
+  }
+
+  /**
+   * Returns the latest time at which a user may have renamed a directory above {@code output},
+   * inside the allowed roots. A rename changes that directory and its parent, and nothing below.
+   */
+  private long readAncestorMoveMillis(Path output) throws IOException {
+    long millis = 0;
+    for (Path moved = output.getParent();
+        moved != null && !mountPoints.contains(moved.toString());
+        moved = moved.getParent()) {
+      Path parent = moved.getParent();
+      if (parent != null && files.isVisible(parent.toString())) {
+        millis =
+            Math.max(
+                millis,
+                Math.min(
+                    OutputGenerations.readChangeMillis(moved),
+                    OutputGenerations.readChangeMillis(parent)));
+      }
+    }
+    return millis;
   }
 
   private boolean applyPublication(PublishedOutput output) throws IOException {
@@ -114,11 +147,13 @@ public final class StaleOutputs {
       return false;
     }
     // Resolving an attempt sets the time as well, but is no restore by a user.
-    long changeMillis =
-        output.getReplacedGenerationsCount() == 0
-            ? 0
-            : OutputGenerations.readLastChangeMillis(
-                FileAccess.resolveRealPath(findLocation(output)));
+    long changeMillis = 0;
+    if (output.getReplacedGenerationsCount() > 0) {
+      Path directory = FileAccess.resolveRealPath(findLocation(output));
+      changeMillis =
+          Math.max(
+              OutputGenerations.readLastChangeMillis(directory), readAncestorMoveMillis(directory));
+    }
     resolveAttempts(output);
     for (ReplacedGeneration replaced : output.getReplacedGenerationsList()) {
       boolean isUnchanged =
@@ -188,7 +223,7 @@ public final class StaleOutputs {
                 && replaced.getReplacingGeneration() <= output.getLastOverwrite().getGeneration()
             ? output.getLastOverwrite()
             : output;
-    String location = export.getLocation();
+    String location = findLocation(output);
     long generation = replaced.getGeneration();
     var replacement =
         new OutputGenerations.Replacement(

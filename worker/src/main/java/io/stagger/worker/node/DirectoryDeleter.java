@@ -7,6 +7,8 @@ import io.stagger.transport.proto.DirectoryReport;
 import io.stagger.transport.proto.WorkerMessage;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,12 +26,13 @@ final class DirectoryDeleter {
     this.leader = leader;
   }
 
-  void handleRequest(DirectoryDeletion request) {
+  /** {@code knownPaths} has the real paths to which this worker has exported. */
+  void handleRequest(DirectoryDeletion request, List<String> knownPaths) {
     if (runningRequestIds.add(request.getRequestId())) {
       environment
           .blockingPool()
           .submit(
-              () -> applyRequest(request),
+              () -> applyRequest(request, knownPaths),
               state -> sendReport(request, state),
               cause -> {
                 LOG.warn(
@@ -39,20 +42,41 @@ final class DirectoryDeleter {
     }
   }
 
-  private DirectoryReport.State applyRequest(DirectoryDeletion request) throws IOException {
+  private DirectoryReport.State applyRequest(DirectoryDeletion request, List<String> knownPaths)
+      throws IOException {
     FileAccess files = environment.files();
-    var replacement =
-        new OutputGenerations.Replacement(
-            request.getLocation(), request.getPathHash(), request.getGeneration(), _ -> true);
-    if (!request.getIsConfirmed()) {
-      return OutputGenerations.isStale(files, replacement)
-          ? DirectoryReport.State.STATE_FOUND
-          : DirectoryReport.State.STATE_ABSENT;
-    }
-    if (OutputGenerations.deleteIfStale(files, replacement)) {
-      LOG.info("deleted generation {} of {}", request.getGeneration(), request.getLocation());
+    for (String directory : listDirectories(request, knownPaths)) {
+      long pathHash = OutputGenerations.hashRealPath(directory);
+      for (long generation : request.getGenerationsList()) {
+        var replacement =
+            new OutputGenerations.Replacement(directory, pathHash, generation, _ -> true);
+        if (!request.getIsConfirmed() && OutputGenerations.isStale(files, replacement)) {
+          return DirectoryReport.State.STATE_FOUND;
+        }
+        if (request.getIsConfirmed() && OutputGenerations.deleteIfStale(files, replacement)) {
+          LOG.info("deleted generation {} of {}", generation, directory);
+        }
+      }
     }
     return DirectoryReport.State.STATE_ABSENT;
+  }
+
+  /**
+   * Lists the real paths that the record's exports may have written. A link in its location may
+   * have moved since, or have another target on each machine.
+   */
+  private static Set<String> listDirectories(DirectoryDeletion request, List<String> knownPaths)
+      throws IOException {
+    Set<String> directories = new LinkedHashSet<>();
+    if (!request.getRealPath().isEmpty()) {
+      directories.add(request.getRealPath());
+    }
+    String target = FileAccess.resolveRealPath(request.getLocation()).toString();
+    if (OutputGenerations.hashRealPath(target) == request.getPathHash()
+        || knownPaths.contains(target)) {
+      directories.add(target);
+    }
+    return directories;
   }
 
   private void sendReport(DirectoryDeletion request, DirectoryReport.State state) {

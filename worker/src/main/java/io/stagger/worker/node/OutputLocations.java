@@ -16,14 +16,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The locations of the latest outputs on the workers, which restored metadata may lack. They are
- * stored in a file whose name has its checksum. Confined to the event loop.
+ * The locations and real paths of the latest outputs on the workers, which restored metadata may
+ * lack. They are stored in a file whose name has its checksum. Confined to the event loop.
  */
 final class OutputLocations {
   private static final Logger LOG = LoggerFactory.getLogger(OutputLocations.class);
   private static final String NAME_PREFIX = "output-locations-";
   private static final String SEPARATOR = "\0";
-  private static final int MAX_LOCATION_COUNT = 1_000;
+
+  /** Each of 1,000 outputs has its location, this machine's real path and its record's. */
+  private static final int MAX_LOCATION_COUNT = 3_000;
 
   private final Disk disk;
   private final TaskPool diskPool;

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -55,7 +56,7 @@ final class OutputScan {
     environment
         .blockingPool()
         .submit(
-            () -> locations.stream().flatMap(this::readReports).toList(),
+            () -> omitLinkTargets(locations).stream().flatMap(this::readReports).toList(),
             result -> {
               isRunning = false;
               outputs = result;
@@ -77,6 +78,18 @@ final class OutputScan {
 
   void clearOutputs() {
     outputs = null;
+  }
+
+  /** The leader finds a record by its location, whereas each machine may have its own real path. */
+  private static List<String> omitLinkTargets(List<String> locations) throws IOException {
+    List<String> remaining = new ArrayList<>(locations);
+    for (String location : locations) {
+      String realPath = FileAccess.resolveRealPath(location).toString();
+      if (!realPath.equals(location)) {
+        remaining.remove(realPath);
+      }
+    }
+    return remaining;
   }
 
   private Stream<PublishedOutput> readReports(String location) {

@@ -3,7 +3,9 @@ package io.stagger.worker.node;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.Algorithm;
 import io.stagger.api.JobParameters;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.ExportOptions;
+import io.stagger.formats.output.OutputGenerations;
 import io.stagger.transport.AssignmentTree;
 import io.stagger.transport.DeflatedMessages;
 import io.stagger.transport.Peer;
@@ -21,6 +23,7 @@ import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.LeaderReply;
 import io.stagger.transport.proto.LocateRequest;
 import io.stagger.transport.proto.MountTable;
+import io.stagger.transport.proto.PathResolution;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.Rollback;
@@ -41,6 +44,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,6 +133,7 @@ public final class WorkerNode {
   /** Sets the mounts that the leader records, for the time when this worker is down. */
   public void setMounts(MountTable mounts) {
     this.mounts = mounts;
+    staleOutputs.setMountPoints(mounts.getIdentitiesByPathMap().keySet());
   }
 
   /** Announces that this process will exit. {@code onPermit} may run more than once. */
@@ -208,7 +213,10 @@ public final class WorkerNode {
             surplusCopies.startDeletion(message.getSurplusCopy());
           }
         }
-        case DIRECTORY_DELETION -> directoryDeleter.handleRequest(message.getDirectoryDeletion());
+        case DIRECTORY_DELETION ->
+            directoryDeleter.handleRequest(
+                message.getDirectoryDeletion(), history.getOutputLocations().listLocations());
+        case PATH_RESOLUTION -> resolvePath(message.getPathResolution());
         case STOP_PERMIT -> Optional.ofNullable(onStopPermit).ifPresent(Runnable::run);
         case VERIFICATION_REQUEST ->
             surplusCopies.verifyCopy(sender, message.getVerificationRequest());
@@ -250,7 +258,7 @@ public final class WorkerNode {
             .getOutputLocations()
             .addLocations(
                 received.getPublishedOutputsList().reversed().stream()
-                    .map(PublishedOutput::getLocation)
+                    .flatMap(output -> Stream.of(output.getRealPath(), output.getLocation()))
                     .toList());
         deleteStaleOutputs(received.getPublishedOutputsList().reversed());
         if (attempts.applyDirective(received) || received.getReplyRequested()) {
@@ -265,6 +273,21 @@ public final class WorkerNode {
               new IllegalStateException(
                   "another process has registered as worker " + settings.nodeId()));
     }
+  }
+
+  private void resolvePath(PathResolution request) {
+    Consumer<Long> sendAnswer =
+        pathHash ->
+            leader.send(
+                WorkerMessage.newBuilder()
+                    .setResolvedPath(request.toBuilder().setPathHash(pathHash))
+                    .build());
+    environment
+        .blockingPool()
+        .submit(
+            () -> OutputGenerations.computePathHash(request.getLocation()),
+            sendAnswer,
+            _ -> sendAnswer.accept(0L));
   }
 
   private void deleteStaleOutputs(List<PublishedOutput> outputs) {
@@ -358,6 +381,12 @@ public final class WorkerNode {
     ExportSpec export = assignment.getSpec().getExport();
     if (Boolean.parseBoolean(export.getOptionsMap().get(ExportOptions.ON_WORKERS))) {
       history.getOutputLocations().addLocations(List.of(export.getLocation()));
+      environment
+          .blockingPool()
+          .submit(
+              () -> FileAccess.resolveRealPath(export.getLocation()).toString(),
+              realPath -> history.getOutputLocations().addLocations(List.of(realPath)),
+              cause -> LOG.debug("cannot resolve {}: {}", export.getLocation(), cause.toString()));
       history.recordAttempt(assignment.getAttemptId());
     }
     if (assignment.getKind() != StageKind.STAGE_KIND_UNSPECIFIED) {

@@ -102,6 +102,22 @@ class StaleOutputsTest {
     assertThat(output).exists();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAnOutputWhoseParentWasAwayDuringTheExport(boolean isMoved) throws IOException {
+    Path parent = directory.resolve("data");
+    Path archive = isMoved ? Files.move(parent, directory.resolve("archive")) : parent;
+    publication.getReplacedGenerationsBuilder(0).setPublishMillis(advanceFileClock());
+    Files.move(archive, parent);
+    if (isMoved) {
+      Files.writeString(parent.resolve("notes.txt"), "hides the rename in the times of the parent");
+    }
+
+    restartWorker();
+
+    assertThat(Files.exists(output)).isEqualTo(isMoved);
+  }
+
   @Test
   void keepsAnOutputThatTheLocationNowLinksTo() throws IOException {
     Path archive = Files.move(directory.resolve("data"), directory.resolve("archive"));
@@ -405,7 +421,7 @@ class StaleOutputsTest {
   }
 
   private void restartWorker() throws IOException {
-    new StaleOutputs(FileAccess.createUnrestricted(), directory.resolve("state"))
+    new StaleOutputs(new FileAccess(List.of(directory.toString())), directory.resolve("state"))
         .applyPublications(List.of(publication.build()));
   }
 }

@@ -1,0 +1,17 @@
+# An output behind a link was confused with the link's later target
+
+**Found by** an independent tester (model). Each night was exported on the workers to `current/clusters`, and the link `current` then moved.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With the link moved back, a client without the directory got the later night's centroids, and `output delete` withdrew that night. | The leader matched the export's location, and the highest generation won. | For a match through a link, the leader asks the workers where it leads. It refuses if that is another recorded output, and on no worker the matched one. |
+| A declared restore revived a replaced generation of the earlier night. | Workers stored only the location, and resolved it at the time of the restore. | They also store the real paths. |
+| `output delete` of the earlier night removed nothing and named no host. A returning worker kept a replaced generation there. | Both resolved the location again. | Both use the record's real path. |
+| With another link target on each machine, `output delete` removed one machine's directory. | The record has one real path. | A worker also accepts a target to which it has exported. |
+| `output delete` left an earlier generation that a host had kept, and named no host. | The request had only the last generation. | It has all that the record knows. |
+
+Refusing every location that names two records was rejected: that is the ordinary state of such a link from the second night on.
+
+**Cost.** A lookup through a link takes one round trip to the workers, and up to 2 s if none confirms the record while one is silent. With no answer, the record stands. Two control messages are new.
+
+**Tests.** Four tests of `MovedLinkScenarioTest`, `OutputDeletionScenarioTest.aDeletionFollowsEachMachinesLink` and `.anEarlierGenerationThatAHostHasKeptIsRemovedToo` failed before.
