@@ -31,9 +31,9 @@ If no holder of a block answers for 3 s, the cluster computes it again. It first
 | A running job's imported data | Its whole import. k-means then continues from its checkpoint, and a graph job starts over. |
 | A stored dataset that an accepted job reads | The dataset's import, as a job of its own, which replaces the dataset |
 | A result that is not complete yet | The iteration |
-| A complete result that was never read | The whole job, and if necessary its stored dataset, once an export by the workers needs it. `job.json` repeats the first job's `errorBound`, so the recomputation fails unless it reaches that bound. |
+| A complete result that was never read | The whole job, and if necessary its stored dataset, once an export by the workers needs it. [The reported `errorBound`](bugs/recomputed-error-bound.md) covers the new result. |
 
-An export that had started before the loss fails with `DATA_LOST` once the result is recomputed, and a download's lease is closed, so that no location mixes two results. A first download gets no block while one is unavailable. The commands and the Java client then export again.
+A staged export that had started before the loss fails with `DATA_LOST` once the result is recomputed, and a download's lease is closed, so that no location mixes two results. A first download gets no block while one is unavailable. The commands and the Java client then export again.
 
 A recomputation ends as soon as the holders return; if it is a job of its own, as `CANCELLED`.
 

@@ -48,7 +48,7 @@ The faster repair also changed which blocks a full disk moved, and so exposed [a
 | Risk | Rule |
 |---|---|
 | The worker returns | It registers like a new one, and its blocks count again. |
-| A job fails with `DATA_LOST` and frees blocks that were only unreachable | The holder of an unavailable block gets 15 minutes instead of 2. Waiting for ever would need an operator. |
+| A job fails with `DATA_LOST` and frees blocks that were only unreachable | The holder of an unavailable block gets 15 minutes instead of 2. It [does not expire](bugs/expiry-fails-accepted-job.md) while an unfinished job pins the block. |
 | The leader is isolated, or all workers are stopped | Downtime counts only while two failure domains answer. |
 | Restored metadata | An unreported worker never expires. |
 | The host had shards, and `--file-count any` or a shared directory would now pass without them | One record, `expired-hosts`, stays down with the merged mounts of all such hosts. Every check that knows absent hosts then works unchanged. |

@@ -95,7 +95,7 @@ final class AttemptTransitions {
             .setAttemptId(state.allocateScope())
             .setJobId(job.getId())
             .setKind(stage.getKind())
-            .setSpec(job.getSpec())
+            .setSpec(JobStage.getAssignedSpec(job))
             .addAllMembers(members)
             .setStartMillis(state.getEntryMillis())
             .addAllAbsentHosts(absentHosts);

@@ -3,6 +3,7 @@ package io.stagger.coordinator.metadata;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.proto.DatasetRecord;
+import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.LeaseRecord;
 import io.stagger.coordinator.proto.ScopeRange;
 import io.stagger.coordinator.proto.Snapshot;
@@ -20,8 +21,8 @@ public final class ClusterState {
   /** The version of the formats of log entries and snapshots. */
   public static final int FORMAT_VERSION = 1;
 
-  /** The version of the transitions that new log entries select. Earlier releases wrote 0. */
-  public static final int METADATA_VERSION = 1;
+  /** The version of the transitions that new log entries select. Earlier releases wrote less. */
+  public static final int METADATA_VERSION = 2;
 
   private final WorkerTable workers = new WorkerTable();
   private final RestoreState restore = new RestoreState(workers);
@@ -43,7 +44,7 @@ public final class ClusterState {
     snapshot.getWorkersList().forEach(state.workers::putWorker);
     snapshot.getRemovedWorkersList().forEach(state.workers::addTombstone);
     snapshot.getJobsList().forEach(job -> state.jobs.putJob(job.toBuilder()));
-    snapshot.getDatasetsList().forEach(state::addDataset);
+    snapshot.getDatasetsList().forEach(state::putDataset);
     snapshot.getLeasesList().forEach(state::putLease);
     state.outputs.restoreSnapshot(snapshot);
     snapshot.getBlocksList().forEach(state.blocks::restoreHolders);
@@ -193,9 +194,28 @@ public final class ClusterState {
     return dataset;
   }
 
-  void addDataset(DatasetRecord dataset) {
-    datasets.put(dataset.getName(), dataset);
-    blocks.replaceReferences(List.of(), List.of(dataset.getManifest()));
+  /** Returns the stored dataset that {@code reader} was submitted on, or null if it is deleted. */
+  public @Nullable DatasetRecord findDatasetOf(JobRecord reader) {
+    DatasetRecord dataset = datasets.get(reader.getSpec().getDatasetName());
+    return dataset != null && dataset.getId().equals(reader.getDatasetId()) ? dataset : null;
+  }
+
+  /** Returns the stored dataset that {@code importJob} has created, or null if it is deleted. */
+  @Nullable DatasetRecord findDatasetCreatedBy(JobRecord importJob) {
+    DatasetRecord dataset = datasets.get(importJob.getSpec().getDatasetName());
+    return dataset != null
+            && (metadataVersion < 2
+                ? RecomputeUpgrade.isCreatedBy(dataset, importJob)
+                : dataset.getId().equals(importJob.getId()))
+        ? dataset
+        : null;
+  }
+
+  void putDataset(DatasetRecord dataset) {
+    DatasetRecord previous = datasets.put(dataset.getName(), dataset);
+    blocks.replaceReferences(
+        previous == null ? List.of() : List.of(previous.getManifest()),
+        List.of(dataset.getManifest()));
   }
 
   void removeDataset(String name, long createMillis) {

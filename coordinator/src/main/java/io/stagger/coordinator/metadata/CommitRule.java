@@ -117,6 +117,7 @@ public final class CommitRule {
       case COMMIT_KIND_FINAL ->
           record
               .clear()
+              .setOmitsWarmStart(stage.getRecord().getOmitsWarmStart())
               .setView(
                   stage.getRecord().getView().toBuilder()
                       .setEndMillis(state.getEntryMillis())

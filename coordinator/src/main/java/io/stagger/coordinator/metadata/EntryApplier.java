@@ -60,6 +60,7 @@ public final class EntryApplier {
         case ABORT_ATTEMPT -> attempts.abortAttempt(entry.getAbortAttempt());
         case CHANGE_SLOTS -> attempts.changeSlots(entry.getChangeSlots());
         case RECOMPUTE_STAGE -> recomputations.recomputeStage(entry.getRecomputeStage());
+        case SWITCH_DATASET -> recomputations.switchDataset(entry.getSwitchDataset());
         case ABANDON_RECOMPUTATION ->
             recomputations.abandonRecomputation(entry.getAbandonRecomputation());
         case RECOMPUTE_RESULT ->
@@ -91,7 +92,13 @@ public final class EntryApplier {
 
   /** Converts the state of an earlier release, before the first entry of {@code version}. */
   private void upgradeState(int version) {
+    int storedVersion = state.getMetadataVersion();
     state.setMetadataVersion(version);
-    CatalogUpgrade.upgradeOutputs(state);
+    if (storedVersion < 1) {
+      CatalogUpgrade.upgradeOutputs(state);
+    }
+    if (storedVersion < 2 && version >= 2) {
+      RecomputeUpgrade.upgradeRecords(state);
+    }
   }
 }

@@ -91,6 +91,13 @@ public record JobStage(JobRecord job, int index) {
     return importStage.hasResult() ? importStage.getResult() : importStage.getAttempt().getLayout();
   }
 
+  /** Returns the specification that the workers get. */
+  static JobSpec getAssignedSpec(JobRecordOrBuilder job) {
+    return job.getStagesList().stream().anyMatch(StageRecord::getOmitsWarmStart)
+        ? RecomputeTransitions.omitWarmStartHint(job.getSpec())
+        : job.getSpec();
+  }
+
   boolean followsJoin() {
     return index > 0 && job.getStages(index - 1).getView().getKind() == StageKind.STAGE_KIND_JOIN;
   }
@@ -109,7 +116,7 @@ public record JobStage(JobRecord job, int index) {
 
   /** Returns the uploaded blocks that the unfinished stages of {@code job} read. */
   static Manifest collectRequiredUploads(JobRecordOrBuilder job) {
-    JobSpec.Builder required = job.getSpec().toBuilder();
+    JobSpec.Builder required = getAssignedSpec(job).toBuilder();
     if (!hasUnfinishedStage(job, StageKind.STAGE_KIND_IMPORT)) {
       required.clearInput().clearVertexList();
       if (!hasUnfinishedStage(job, StageKind.STAGE_KIND_JOIN)) {

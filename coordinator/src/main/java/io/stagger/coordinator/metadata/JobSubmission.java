@@ -124,8 +124,10 @@ public final class JobSubmission {
     return job.getState() == JobState.JOB_STATE_COMPLETE
         && spec.getAlgorithm().isEmpty()
         && !name.isEmpty()
-        && (!state.hasDataset(name)
-            || state.getDataset(name).getCreateMillis() > job.getEndMillis());
+        && (state.getMetadataVersion() >= 2
+            ? state.findDatasetCreatedBy(job) == null
+            : !state.hasDataset(name)
+                || state.getDataset(name).getCreateMillis() > job.getEndMillis());
   }
 
   private void planStages(JobRecord.Builder job) {
@@ -134,6 +136,9 @@ public final class JobSubmission {
       JobRecord sourceJob = jobs.getJob(spec.getExport().getSourceJobId());
       job.setSource(
           LeaseTransitions.getReadableRound(sourceJob, spec.getExport().getLatestRound()));
+      if (state.getMetadataVersion() >= 2) {
+        ErrorBounds.raiseExportBound(job);
+      }
       addStage(job.setAccepted(true), StageKind.STAGE_KIND_EXPORT);
       return;
     }
@@ -179,7 +184,7 @@ public final class JobSubmission {
                 .formatted(dataset.getName(), state.getBlocks().describeUnavailable(block)));
       }
     }
-    job.setSpec(spec.toBuilder().setDatasetKind(dataset.getKind()));
+    job.setSpec(spec.toBuilder().setDatasetKind(dataset.getKind())).setDatasetId(dataset.getId());
     job.setSource(dataset.getManifest()).setAccepted(spec.getVertexValuesCount() == 0);
   }
 

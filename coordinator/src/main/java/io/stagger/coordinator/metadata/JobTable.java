@@ -123,12 +123,14 @@ public final class JobTable {
     jobsByKey.remove(job.getSpec().getIdempotencyKey());
   }
 
-  private static List<Manifest> listManifests(@Nullable JobRecord job) {
+  /** Lists the manifests that {@code job} pins. */
+  public static List<Manifest> listManifests(@Nullable JobRecord job) {
     if (job == null) {
       return new ArrayList<>();
     }
     List<Manifest> manifests =
-        new ArrayList<>(List.of(job.getSource(), job.getUploads(), job.getLastRound()));
+        new ArrayList<>(
+            List.of(job.getSource(), job.getEarlierSource(), job.getUploads(), job.getLastRound()));
     List<StageRecord> stages = new ArrayList<>(job.getStagesList());
     stages.addAll(job.getEarlierStagesList());
     for (StageRecord stage : stages) {

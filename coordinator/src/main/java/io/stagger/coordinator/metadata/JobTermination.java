@@ -82,10 +82,17 @@ public final class JobTermination {
             .clearSource()
             .clearUploads()
             .clearEarlierStages()
+            .clearEarlierSource()
             .clearRequiredInputVersions()
             .clearReservation();
     if (command.getOmitsUploadedFiles()) {
-      ended.setSpec(SpecRetention.omitUploadedFiles(job.getSpec()));
+      ended
+          .setSpec(SpecRetention.omitUploadedFiles(job.getSpec()))
+          .setHasReleasedInput(
+              state.getMetadataVersion() >= 2
+                  && JobSubmission.listInputs(RecomputeTransitions.omitWarmStartHint(job.getSpec()))
+                      .stream()
+                      .anyMatch(input -> input.getUploadedFilesCount() > 0));
     }
     if (command.hasFailure()) {
       ended.setFailure(command.getFailure());
@@ -137,8 +144,9 @@ public final class JobTermination {
       RecomputeTransitions.replaceResult(
           state, job.getRecomputedJobId(), result, this::failReplacedExport);
     } else if (spec.getAlgorithm().isEmpty()) {
-      state.addDataset(
+      state.putDataset(
           DatasetRecord.newBuilder()
+              .setId(state.getMetadataVersion() >= 2 ? job.getId() : "")
               .setName(spec.getDatasetName())
               .setKind(spec.getDatasetKind())
               .setCreateMillis(state.getEntryMillis())

@@ -1,11 +1,15 @@
 package io.stagger.coordinator.metadata;
 
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import io.stagger.coordinator.proto.DatasetRecord;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LeaseRecord;
 import io.stagger.coordinator.proto.RecomputeStage;
 import io.stagger.coordinator.proto.StageRecord;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.output.ExportOptions;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
@@ -15,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs finished stages again whose results no holder can serve. The earlier results stay pinned
- * until they are replaced, so that the job can return to them.
+ * until they are replaced, so that the job can return to them: a recomputation never leaves a job
+ * worse off than waiting would.
  */
 public final class RecomputeTransitions {
   private final ClusterState state;
@@ -34,15 +39,68 @@ public final class RecomputeTransitions {
     if (!JobTable.isActive(job) || !new JobStage(job, firstIndex).isFinished()) {
       return;
     }
-    JobRecord.Builder next =
-        resetStages(
-            job,
-            firstIndex,
-            new JobStage(job, firstIndex).getKind() == StageKind.STAGE_KIND_IMPORT);
+    boolean isImport = new JobStage(job, firstIndex).getKind() == StageKind.STAGE_KIND_IMPORT;
+    jobs.putJob(repeatStages(job, firstIndex, isImport));
+  }
+
+  /** Moves a reader to the manifest that a recomputation has given to its stored dataset. */
+  void switchDataset(String jobId) {
+    JobRecord job = jobs.getJob(jobId);
+    DatasetRecord dataset = state.findDatasetOf(job);
+    if (!JobTable.isActive(job)
+        || dataset == null
+        || dataset.getManifest().equals(job.getSource())) {
+      return;
+    }
+    JobRecord.Builder next = repeatStages(job, 0, true).setSource(dataset.getManifest());
+    jobs.putJob(job.hasEarlierSource() ? next : next.setEarlierSource(job.getSource()));
+  }
+
+  private JobRecord.Builder repeatStages(JobRecord job, int firstIndex, boolean hasNewDataset) {
+    JobRecord.Builder next = resetStages(job, firstIndex, hasNewDataset);
     if (job.getEarlierStagesCount() == 0) {
       job.getStagesList().forEach(stage -> next.addEarlierStages(stage.toBuilder().clearAttempt()));
     }
-    jobs.putJob(next);
+    if (state.getMetadataVersion() >= 2 && hasWarmStartHint(job.getSpec())) {
+      for (JobStage stage : JobStage.listStages(job).subList(firstIndex, job.getStagesCount())) {
+        if (stage.getKind() == StageKind.STAGE_KIND_JOIN && stage.isFinished()) {
+          next.getStagesBuilder(stage.index()).setOmitsWarmStart(true);
+          // The status still names the warm start, by which a repeated command knows the job.
+          next.mergeSummary(stage.getRecord().getResult().getSummary());
+        }
+      }
+      skipEmptyJoin(next);
+    }
+    return next;
+  }
+
+  private static boolean hasWarmStartHint(JobSpec spec) {
+    return spec.getAlgorithm().equals("pagerank")
+        && spec.getAttachmentsCount() == 0
+        && !spec.containsParameters("rounds")
+        && spec.containsVertexValues(ReadOptions.WARM_START);
+  }
+
+  /** A PageRank to a tolerance runs again without its warm start, whose files may be gone. */
+  public static JobSpec omitWarmStartHint(JobSpec spec) {
+    return hasWarmStartHint(spec)
+        ? spec.toBuilder().removeVertexValues(ReadOptions.WARM_START).clearWarmStartIsHint().build()
+        : spec;
+  }
+
+  /** Finishes a join without an input, as soon as its dataset is durable. */
+  private static void skipEmptyJoin(JobRecord.Builder job) {
+    for (int index = 0; index < job.getStagesCount(); index++) {
+      StageRecord stage = job.getStages(index);
+      if (stage.getOmitsWarmStart()
+          && !stage.hasResult()
+          && job.getSpec().getVertexValuesCount() == 1
+          && (index == 0 || job.getStages(index - 1).hasResult())) {
+        job.getStagesBuilder(index)
+            .setView(job.getEarlierStages(index).getView())
+            .setResult(Manifest.getDefaultInstance());
+      }
+    }
   }
 
   private static JobRecord.Builder resetStages(
@@ -69,7 +127,10 @@ public final class RecomputeTransitions {
 
   void abandonRecomputation(String jobId) {
     JobRecord job = jobs.getJob(jobId);
-    JobRecord.Builder next = job.toBuilder().clearEarlierStages();
+    JobRecord.Builder next = job.toBuilder().clearEarlierStages().clearEarlierSource();
+    if (job.hasEarlierSource()) {
+      next.setSource(job.getEarlierSource());
+    }
     for (int index = 0; index < job.getEarlierStagesCount(); index++) {
       StageRecord.Builder stage = job.getEarlierStages(index).toBuilder();
       stage.getViewBuilder().setAttemptCount(job.getStages(index).getView().getAttemptCount());
@@ -80,12 +141,13 @@ public final class RecomputeTransitions {
 
   /** Forgets the earlier stages of {@code job} once it has finished each of them again. */
   static void dropReplacedStages(JobRecord.Builder job) {
+    skipEmptyJoin(job);
     for (int index = 0; index < job.getEarlierStagesCount(); index++) {
       if (job.getEarlierStages(index).hasResult() && !job.getStages(index).hasResult()) {
         return;
       }
     }
-    job.clearEarlierStages();
+    job.clearEarlierStages().clearEarlierSource();
   }
 
   /** Submits a job whose result replaces that of the complete job {@code jobId}. */
@@ -98,12 +160,18 @@ public final class RecomputeTransitions {
     }
     JobSpec.Builder spec =
         original.getSpec().toBuilder().clearIdempotencyKey().clearDeadlineMillis();
-    // An export repeats the original status, whose bound must hold for the new ranks too.
-    double errorBound = original.getSummary().getMetricsOrDefault("errorBound", 0);
-    if (spec.getAlgorithm().equals("pagerank")
-        && !spec.containsParameters("rounds")
-        && errorBound > 0) {
-      spec.putParameters("tolerance", Double.toString(errorBound));
+    if (state.getMetadataVersion() < 2) {
+      ErrorBounds.lowerTolerance(spec, original);
+    } else if (!spec.hasInput() && state.findDatasetOf(original) == null) {
+      throw new StaggerException(
+          ErrorCode.NOT_FOUND, "dataset '%s' was deleted".formatted(spec.getDatasetName()));
+    } else {
+      spec = omitWarmStartHint(spec.build()).toBuilder();
+      if (jobs.listJobs().stream()
+          .filter(job -> job.getRecomputedJobId().equals(jobId))
+          .noneMatch(job -> ErrorBounds.hasRejectedLowerTolerance(jobs, job))) {
+        ErrorBounds.lowerTolerance(spec, original);
+      }
     }
     JobRecord.Builder job =
         submission
@@ -139,6 +207,14 @@ public final class RecomputeTransitions {
     }
   }
 
+  /** A client may have read any result of restored metadata in the lost history. */
+  static void recordPossibleReads(ClusterState state) {
+    state.getJobs().listJobs().stream()
+        .filter(
+            job -> job.hasLastRound() && JobTable.parseScope(job) < state.getRestore().getScope())
+        .forEach(job -> recordRead(state, job.getId()));
+  }
+
   /** Returns the result or the dataset that {@code job} has left, or null. */
   public static @Nullable Manifest findRetainedResult(ClusterState state, JobRecord job) {
     if (job.getState() != JobState.JOB_STATE_COMPLETE) {
@@ -146,18 +222,15 @@ public final class RecomputeTransitions {
     } else if (job.hasLastRound()) {
       return job.getLastRound();
     }
-    String name = job.getSpec().getDatasetName();
-    return job.getSpec().getAlgorithm().isEmpty()
-            && state.hasDataset(name)
-            && state.getDataset(name).getCreateMillis() == job.getEndMillis()
-        ? state.getDataset(name).getManifest()
-        : null;
+    DatasetRecord dataset = state.findDatasetCreatedBy(job);
+    return dataset == null ? null : dataset.getManifest();
   }
 
   /**
-   * Replaces the result or dataset of {@code jobId}, also in its readers, if it is still needed. No
-   * location may get parts of two results, so an export that has had an attempt goes to {@code
-   * failExport} instead, and the leases of the replaced result are closed.
+   * Replaces the result or dataset of {@code jobId}, if it is still needed. A reader of the dataset
+   * keeps its manifest until {@link #switchDataset}. No location may get parts of two results, so
+   * the leases of a replaced result are closed, and an export that may have written to its client's
+   * staging location goes to {@code failExport}.
    */
   static void replaceResult(
       ClusterState state, String jobId, Manifest result, Consumer<JobRecord> failExport) {
@@ -171,30 +244,42 @@ public final class RecomputeTransitions {
             .noneMatch(block -> state.getBlocks().listLiveHolders(block).isEmpty())) {
       return;
     }
+    boolean isBeforeVersion2 = state.getMetadataVersion() < 2;
     if (original.hasLastRound()) {
-      state.getJobs().putJob(original.toBuilder().setLastRound(result));
+      JobRecord.Builder next = original.toBuilder().setLastRound(result);
+      if (!isBeforeVersion2) {
+        ErrorBounds.raiseStatusBound(next, result);
+      }
+      state.getJobs().putJob(next);
       state.listLeases().stream()
           .filter(lease -> lease.getManifest().equals(replaced))
           .forEach(state::removeLease);
     } else {
       DatasetRecord dataset = state.getDataset(original.getSpec().getDatasetName());
-      state.removeDataset(dataset.getName(), dataset.getCreateMillis());
-      state.addDataset(dataset.toBuilder().setManifest(result).build());
+      state.putDataset(dataset.toBuilder().setManifest(result).build());
     }
     for (JobRecord reader : state.getJobs().listActiveJobs()) {
-      if (!reader.getSource().equals(replaced)) {
+      boolean isExport = reader.getSpec().hasExport();
+      if (!reader.getSource().equals(replaced) || !(isExport || isBeforeVersion2)) {
         continue;
       }
-      if (reader.getSpec().hasExport() && reader.getStages(0).getView().getAttemptCount() > 0) {
+      if (isExport
+          && reader.getStages(0).getView().getAttemptCount() > 0
+          && (isBeforeVersion2 || !hasStagingPerAttempt(reader))) {
         failExport.accept(reader);
       } else if (!JobStage.getLastStage(reader).isFinished()) {
-        state
-            .getJobs()
-            .putJob(
-                resetStages(reader, 0, !original.hasLastRound())
-                    .clearEarlierStages()
-                    .setSource(result));
+        JobRecord.Builder next =
+            resetStages(reader, 0, !original.hasLastRound()).clearEarlierStages().setSource(result);
+        if (!isBeforeVersion2) {
+          ErrorBounds.raiseExportBound(next);
+        }
+        state.getJobs().putJob(next);
       }
     }
+  }
+
+  /** Such an attempt publishes nothing before a commit, which would have recorded a read. */
+  private static boolean hasStagingPerAttempt(JobRecord export) {
+    return ExportOptions.parse(export.getSpec().getExport().getOptionsMap()).isPublishedByWorkers();
   }
 }

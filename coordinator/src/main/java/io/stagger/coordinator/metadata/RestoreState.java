@@ -7,8 +7,10 @@ import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.proto.HostDisks;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.WorkerInfo;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,12 +25,18 @@ import java.util.stream.Stream;
 public final class RestoreState {
   private static final int MAX_PRINTED_NAMES = 20;
 
+  /** 800 kB of a snapshot, and 50 days if 2,000 workers expire a day. */
+  private static final int MAX_EXPIRED_DISK_COUNT = 100_000;
+
   private final WorkerTable workers;
   private final Set<Long> declaredIds = new TreeSet<>();
   private final Map<Long, String> hostsByUnknownDiskId = new TreeMap<>();
 
   /** Disks that were replaced, or removed with their host. Workers may still remember them. */
   private final Set<Long> retiredDiskIds = new TreeSet<>();
+
+  /** Disks of the latest workers that have expired. This history knows them, so none is awaited. */
+  private final SequencedSet<Long> expiredDiskIds = new LinkedHashSet<>();
 
   private final Set<String> removedHosts = new TreeSet<>();
   private long scope;
@@ -114,6 +122,7 @@ public final class RestoreState {
       retiredDiskIds.add(previous.getDiskId());
     }
     hostsByUnknownDiskId.remove(worker.getDiskId());
+    expiredDiskIds.remove(worker.getDiskId());
     removedHosts.remove(worker.getHost());
     if (registration.getKnownHostsCount() == 0) {
       return;
@@ -121,10 +130,19 @@ public final class RestoreState {
     Set<Long> memberDiskIds = workers.listDiskIds();
     for (HostDisks known : registration.getKnownHostsList()) {
       for (long diskId : known.getDiskIdsList()) {
-        if (!memberDiskIds.contains(diskId) && !retiredDiskIds.contains(diskId)) {
+        if (!memberDiskIds.contains(diskId)
+            && !retiredDiskIds.contains(diskId)
+            && !expiredDiskIds.contains(diskId)) {
           hostsByUnknownDiskId.put(diskId, known.getHost());
         }
       }
+    }
+  }
+
+  void recordExpiry(long diskId) {
+    expiredDiskIds.add(diskId);
+    if (expiredDiskIds.size() > MAX_EXPIRED_DISK_COUNT) {
+      expiredDiskIds.removeFirst();
     }
   }
 
@@ -153,6 +171,7 @@ public final class RestoreState {
             .setFirstScope(firstScope)
             .addAllDeclaredIds(declaredIds)
             .addAllRetiredDiskIds(retiredDiskIds)
+            .addAllExpiredDiskIds(expiredDiskIds)
             .addAllRemovedHosts(removedHosts);
     hostsByUnknownDiskId.forEach((diskId, host) ->
         stored.addUnknownDisks(UnknownDisk.newBuilder().setDiskId(diskId).setHost(host)));
@@ -165,6 +184,7 @@ public final class RestoreState {
     firstScope = stored.getFirstScope();
     declaredIds.addAll(stored.getDeclaredIdsList());
     retiredDiskIds.addAll(stored.getRetiredDiskIdsList());
+    expiredDiskIds.addAll(stored.getExpiredDiskIdsList());
     removedHosts.addAll(stored.getRemovedHostsList());
     stored
         .getUnknownDisksList()

@@ -43,6 +43,9 @@ final class RestoreTransition {
             "the metadata was rolled back, so this job may already have run on input that has since changed; submit it again");
       }
     }
+    if (state.getMetadataVersion() >= 2) {
+      RecomputeTransitions.recordPossibleReads(state);
+    }
     workers.markAllUnreported();
   }
 

@@ -14,6 +14,8 @@ package io.stagger.coordinator.metadata;
  * RUNNING, HANDING_OVER   FINISHED       a final commit
  * FINISHED                STARTABLE      recompute_stage of this stage
  * FINISHED                BLOCKED        recompute_stage of an earlier stage
+ * any                     STARTABLE, BLOCKED   switch_dataset
+ * BLOCKED, FINISHED       FINISHED       a repeated join has only a warm start, and is skipped
  * any                     any but RUNNING and HANDING_OVER   abandon_recomputation
  * </pre>
  *

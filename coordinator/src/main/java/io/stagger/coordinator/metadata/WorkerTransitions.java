@@ -116,6 +116,9 @@ final class WorkerTransitions {
         blocks.replaceInventory(worker.getInfo().getNodeId(), Set.of());
         workers.removeWorker(worker.getInfo().getNodeId());
         new ExpiredHosts(workers).recordExpiry(worker);
+        if (state.getMetadataVersion() >= 2) {
+          state.getRestore().recordExpiry(worker.getInfo().getDiskId());
+        }
       }
     }
   }

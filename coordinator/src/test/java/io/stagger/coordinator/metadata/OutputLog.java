@@ -220,13 +220,13 @@ final class OutputLog {
         .orElseThrow();
   }
 
-  private String startJob(JobSpec.Builder spec, StageKind firstStage) {
+  String startJob(JobSpec.Builder spec, StageKind firstStage) {
     String jobId = applyEntry(LogEntry.newBuilder().setSubmitJob(spec)).getJobId();
     startAttempt(jobId, firstStage);
     return jobId;
   }
 
-  private void startAttempt(String jobId, StageKind kind) {
+  void startAttempt(String jobId, StageKind kind) {
     applyEntry(
         LogEntry.newBuilder()
             .setStartAttempt(StartAttempt.newBuilder().setJobId(jobId).setKind(kind)));

@@ -9,6 +9,7 @@ import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.StageCommit;
+import io.stagger.coordinator.proto.StageRecord;
 import io.stagger.storage.local.BlockFormat;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.transport.proto.BlockId;
@@ -71,6 +72,7 @@ final class LogInvariants {
         !current.getAccepted() || current.getState() != JobState.JOB_STATE_FAILED,
         "AcceptedJobsDoNotFail",
         current.getFailure().getMessage() + "\n" + current.getFailure().getStackTrace());
+    checkFinishedStagesKept(previous, current);
     if (entry.hasCommit() && !current.equals(previous)) {
       StageCommit commit = entry.getCommit();
       boolean fromLiveMember =
@@ -80,6 +82,20 @@ final class LogInvariants {
               .anyMatch(member -> member.getIncarnation() == commit.getIncarnation());
       require(fromLiveMember, "OnlyCurrentMembersCommit", current.getId());
     }
+  }
+
+  /** A job can always return to its finished stages, until it has finished them again. */
+  static void checkFinishedStagesKept(JobRecord previous, JobRecord current) {
+    require(
+        !JobTable.isActive(current)
+            || countFinishedStages(current) >= countFinishedStages(previous),
+        "RecomputationKeepsFinishedStages",
+        current.getId());
+  }
+
+  private static long countFinishedStages(JobRecord job) {
+    return (job.getEarlierStagesCount() > 0 ? job.getEarlierStagesList() : job.getStagesList())
+        .stream().filter(StageRecord::hasResult).count();
   }
 
   private void checkReferencedBlocks() {

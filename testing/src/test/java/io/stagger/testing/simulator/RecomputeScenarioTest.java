@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
-import io.stagger.coordinator.metadata.JobStage;
-import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.ResultLease;
@@ -20,14 +18,10 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.WorkerInfo;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -36,9 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every holder of a block is gone, and the job computes the block again from its input. */
-class RecomputeScenarioTest extends ShortageScenario {
-  private static final int WORKER_COUNT = 8;
-
+class RecomputeScenarioTest extends RecomputeScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void pageRankImportsItsGraphAgain(boolean returnsEmpty) {
@@ -356,83 +348,5 @@ class RecomputeScenarioTest extends ShortageScenario {
                     client.call(service -> service.readResultBlock(lease.getLeaseId(), index)))
                 .isInstanceOfSatisfying(
                     StaggerException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode)));
-  }
-
-  private void assertExportCompletes(String jobId, Path directory) {
-    try (StagedOutput staged = StagedOutput.create(directory.resolve("output").toString(), false)) {
-      assertThat(exportResult(jobId, staged.getStagingLocation()).getFailure().getMessage())
-          .isEmpty();
-    }
-  }
-
-  private List<JobRecord> findRecomputation() {
-    return cluster.findLeader().getState().getJobs().listJobs().stream()
-        .filter(job -> !job.getRecomputedJobId().isEmpty())
-        .toList();
-  }
-
-  private JobView exportResult(String jobId, String location) {
-    return awaitEnd(submitExport(jobId, location));
-  }
-
-  private String submitExport(String jobId, String location) {
-    return submitJob(
-        JobSpec.newBuilder()
-            .setExport(ExportSpec.newBuilder().setSourceJobId(jobId).setLocation(location)));
-  }
-
-  private String startIteration(JobSpec.Builder spec) {
-    startCluster(WORKER_COUNT, LARGE_MEMORY_BYTES);
-    return awaitIteration(spec);
-  }
-
-  private String awaitIteration(JobSpec.Builder spec) {
-    setSlowdown(50);
-    String jobId = submitJob(spec);
-    runUntil(() -> getJob(jobId).getAccepted());
-    assertThat(getLastStage(jobId).isFinished()).isFalse();
-    return jobId;
-  }
-
-  private void changeInput() throws IOException {
-    Files.writeString(
-        Path.of(workload.createSpec().getInput().getLocation()),
-        "0 1\n",
-        StandardOpenOption.APPEND);
-  }
-
-  private JobRecord getRecord(String jobId) {
-    return cluster.findLeader().getState().getJobs().getJob(jobId);
-  }
-
-  private Manifest getDataset(String jobId) {
-    return new JobStage(getRecord(jobId), 0).getRecord().getResult();
-  }
-
-  /** Stops all holders of a block of {@code manifest}, but not all of the job's attachment. */
-  private List<WorkerSlot> stopHolders(Manifest manifest, String jobId, boolean returnsEmpty) {
-    List<Set<String>> attachmentHosts = listHolderHosts(getRecord(jobId).getUploads());
-    Set<String> hosts =
-        listHolderHosts(manifest).stream()
-            .filter(candidate -> attachmentHosts.stream().noneMatch(candidate::containsAll))
-            .findFirst()
-            .orElseThrow();
-    List<WorkerSlot> holders =
-        cluster.listWorkers().stream().filter(worker -> hosts.contains(worker.getHost())).toList();
-    holders.forEach(WorkerSlot::losePower);
-    if (returnsEmpty) {
-      holders.forEach(holder -> holder.replaceDisk(new SimulatedDisk()));
-      holders.forEach(WorkerSlot::startIfStopped);
-    }
-    return holders;
-  }
-
-  private List<Set<String>> listHolderHosts(Manifest manifest) {
-    return manifest.getEntriesList().stream()
-        .map(entry ->
-            cluster.findLeader().getState().getBlocks().listLiveHolders(entry.getBlock()).stream()
-                .map(WorkerInfo::getHost)
-                .collect(Collectors.toSet()))
-        .toList();
   }
 }

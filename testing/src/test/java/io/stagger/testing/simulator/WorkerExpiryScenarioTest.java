@@ -3,10 +3,13 @@ package io.stagger.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.coordinator.proto.JobState;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
+import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.WorkerInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster forgets ephemeral workers that stay down. */
 class WorkerExpiryScenarioTest extends EphemeralScenario {
@@ -55,6 +60,85 @@ class WorkerExpiryScenarioTest extends EphemeralScenario {
     assertCopyCount(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastCopiesOfAnAcceptedJobStayUntilTheyReturnOrAreRemoved(boolean returns) {
+    startPools(4, 4, 2);
+    importDataset(workload.createSpec());
+    deleteInput(workload);
+    setSlowdown(500);
+    String jobId = submitJob(createStoredSpec(workload));
+    BlockId block =
+        BlockTable.listBlockIds(getState().getDataset("stored").getManifest()).getFirst();
+    List<WorkerInfo> holders = getState().getBlocks().listLiveHolders(block);
+    cluster.listWorkers().stream()
+        .filter(
+            worker -> holders.stream().anyMatch(info -> info.getHost().equals(worker.getHost())))
+        .forEach(NodeSlot::losePower);
+    setSlowdown(1);
+
+    simulator.runFor(Duration.ofMinutes(17));
+    assertThat(getJob(jobId).getFailure().getMessage()).isEmpty();
+    assertThat(getJob(jobId).getWaitReason()).contains("only on workers that do not answer");
+
+    if (returns) {
+      cluster.listWorkers().forEach(NodeSlot::startIfStopped);
+    } else {
+      holders.forEach(info -> client.call(service -> service.removeWorker(info.getNodeId())));
+    }
+    simulator.runUntil(() -> getState().getJobs().listActiveJobs().isEmpty(), EXPIRY_TIME);
+    assertThat(getJob(jobId).getState())
+        .isEqualTo(returns ? JobState.JOB_STATE_COMPLETE : JobState.JOB_STATE_FAILED);
+  }
+
+  @Test
+  void anOutageOfTheOtherPoolOnlyPausesTheDowntime() {
+    startPools(2, 3, 2);
+    WorkerSlot otherPool = cluster.listWorkers().get(1);
+    cluster.listWorkers().getLast().losePower();
+
+    for (int outage = 0; outage < 3; outage++) {
+      simulator.runFor(Duration.ofSeconds(60));
+      otherPool.losePower();
+      simulator.runFor(Duration.ofSeconds(15));
+      otherPool.startIfStopped();
+    }
+
+    assertThat(listWorkerIds()).containsExactly("worker-0", "worker-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreAwaitsNoExpiredWorker(boolean expiresFirst) {
+    startPools(4, 4, 2);
+    if (!expiresFirst) {
+      restoreMetadata(cluster.listWorkers());
+    }
+    awaitEnd(submitJob(workload.createSpec()));
+    cluster.listWorkers().get(2).losePower();
+    simulator.runFor(Duration.ofSeconds(20));
+    cluster.listWorkers().get(3).losePower();
+    simulator.runFor(EXPIRY_TIME);
+    assertThat(listWorkerIds()).containsExactly("worker-0", "worker-1");
+
+    if (expiresFirst) {
+      restoreMetadata(cluster.listWorkers().subList(0, 2));
+    }
+    returnWorker(2);
+
+    assertThat(getState().getRestore().listUnreportedNames()).isEmpty();
+  }
+
+  private void restoreMetadata(List<WorkerSlot> startingWorkers) {
+    var backup = cluster.getConsensus().takeBackup();
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(2));
+    cluster.getConsensus().declareRestore(backup);
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+    startingWorkers.forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(15));
+  }
+
   @Test
   void noWorkerExpiresWhileAllAreDown() {
     startPools(3, 3, 2);
@@ -68,13 +152,8 @@ class WorkerExpiryScenarioTest extends EphemeralScenario {
   @Test
   void noWorkerExpiresBeforeItHasReportedAfterARestore() {
     startPools(3, 3, 2);
-    var backup = cluster.getConsensus().takeBackup();
-    cluster.listNodes().forEach(NodeSlot::losePower);
-    simulator.runFor(Duration.ofSeconds(2));
-    cluster.getConsensus().declareRestore(backup);
 
-    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
-    cluster.listWorkers().subList(0, 2).forEach(NodeSlot::startIfStopped);
+    restoreMetadata(cluster.listWorkers().subList(0, 2));
     simulator.runFor(EXPIRY_TIME);
 
     assertThat(getState().getRestore().listUnreportedNames()).containsExactly("worker-2");

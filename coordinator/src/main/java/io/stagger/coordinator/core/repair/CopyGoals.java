@@ -8,10 +8,8 @@ import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.Manifest;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** How many safe copies each block should have. Results have three, if there are enough domains. */
@@ -20,7 +18,7 @@ final class CopyGoals {
 
   private final ClusterState state;
   private final int copyCount;
-  private final Map<String, Manifest> resultsByJobId = new LinkedHashMap<>();
+  private Map<String, Manifest> resultsByJobId = new LinkedHashMap<>();
   private final Map<BlockId, Integer> resultCountsByBlock = new HashMap<>();
   private int maxCopyCount;
   private long stateVersion = -1;
@@ -50,19 +48,18 @@ final class CopyGoals {
     if (maxCopyCount != previousMax) {
       state.getBlocks().listBlocks().forEach(onChange);
     }
-    Set<String> releasedJobIds = new HashSet<>(resultsByJobId.keySet());
+    Map<String, Manifest> releasedResults = resultsByJobId;
+    resultsByJobId = new LinkedHashMap<>();
     for (JobRecord job : state.getJobs().listJobs()) {
-      if (job.hasLastRound() && !releasedJobIds.remove(job.getId())) {
+      if (job.hasLastRound()) {
         resultsByJobId.put(job.getId(), job.getLastRound());
-        addResult(job.getLastRound(), 1, onChange);
+        // A recomputation gives a job another result. An unchanged one is the same object.
+        if (!releasedResults.remove(job.getId(), job.getLastRound())) {
+          addResult(job.getLastRound(), 1, onChange);
+        }
       }
     }
-    resultsByJobId.forEach((jobId, result) -> {
-      if (releasedJobIds.contains(jobId)) {
-        addResult(result, -1, onChange);
-      }
-    });
-    resultsByJobId.keySet().removeAll(releasedJobIds);
+    releasedResults.values().forEach(result -> addResult(result, -1, onChange));
   }
 
   private void addResult(Manifest result, int difference, Consumer<BlockId> onChange) {

@@ -7,7 +7,6 @@ import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.CatalogRules;
 import io.stagger.coordinator.metadata.CommitRule;
 import io.stagger.coordinator.metadata.JobStage;
-import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.StageCommit;
 import io.stagger.transport.Peer;
@@ -113,7 +112,6 @@ public final class CommitQueue {
       case CONFLICTING -> resolveConflict(request.commit().getRequest());
       case ACCEPTABLE -> {
         if (checkInputUnchanged(request.commit().getRequest())
-            && checkErrorBound(request.commit().getRequest())
             && isAdmitted(request.commit().getRequest())) {
           proposedIds.add(request.getId());
           term.proposeEntry(
@@ -185,26 +183,6 @@ public final class CommitQueue {
           "the files of '%s' have changed since the job first read them".formatted(name));
     }
     return name == null;
-  }
-
-  /** The status of a job stays as it is, so its bound must hold for a recomputed result too. */
-  private boolean checkErrorBound(CommitRequest request) {
-    JobRecord job =
-        Objects.requireNonNull(term.getState().getJobs().findAttempt(request.getAttemptId())).job();
-    JobRecord original = term.getState().getJobs().findJob(job.getRecomputedJobId());
-    if (original == null || request.getKind() != CommitKind.COMMIT_KIND_FINAL) {
-      return true;
-    }
-    double bound = request.getManifest().getSummary().getMetricsOrDefault("errorBound", 0);
-    double maxBound = original.getSummary().getMetricsOrDefault("errorBound", 0);
-    if (bound > maxBound) {
-      aborter.failJob(
-          job,
-          FailureKind.FAILURE_KIND_JOB_ERROR,
-          "errorBound is %s, but %s has reported %s".formatted(bound, original.getId(), maxBound));
-      return false;
-    }
-    return true;
   }
 
   /** An import's commit carries the job's estimate, and waits until that fits. */

@@ -6,10 +6,12 @@ import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.ClusterState;
+import io.stagger.coordinator.metadata.ErrorBounds;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.JobSubmission;
 import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.coordinator.metadata.RecomputeTransitions;
+import io.stagger.coordinator.proto.DatasetRecord;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
@@ -22,9 +24,7 @@ import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
-import io.stagger.transport.proto.StageKind;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -35,10 +35,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what follows when no holder of a job's data answers. A finished stage runs again, from an
- * input that is verified to be unchanged. A stored dataset, or a result that was never exported, is
- * computed again by a job of its own once another job needs it. A recomputation ends if the holders
- * return or if it fails, and the earlier data then applies again. A new leader learns of a failure
- * by trying again.
+ * input that is verified to be unchanged. A stored dataset, or a result that was never read, is
+ * computed again by a job of its own once another job needs it; a reader of the dataset then runs
+ * its stages again on the new manifest. A recomputation ends if the holders return or if it fails,
+ * and the earlier data then applies again. A new leader learns of a failure by trying again.
  */
 final class RecomputePolicy {
   /** Restarted workers usually return within this time, with their blocks. */
@@ -46,12 +46,22 @@ final class RecomputePolicy {
 
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
+  private static final String UPLOAD_CAUSE =
+      "the input was uploaded, and the cluster cannot read it again";
+
   /**
    * What prevents a recomputation.
    *
-   * @param isTemporary whether more workers can remove it, so that lost data does not fail the job
+   * @param isTemporary whether a later attempt may succeed, so that lost data does not fail the job
    */
   record Obstacle(String cause, boolean isTemporary) {}
+
+  /** The entry that starts a recomputation, unless there is an {@code obstacleCause}. */
+  private record Plan(@Nullable String obstacleCause, Runnable proposal) {
+    static Plan ofObstacle(String cause) {
+      return new Plan(cause, () -> {});
+    }
+  }
 
   private static final class Outage {
     private final long startNanos;
@@ -111,35 +121,67 @@ final class RecomputePolicy {
         return findDatasetObstacle(recomputing);
       }
       outage.recomputingJobId = "";
-      if (recomputing != null && recomputing.getState() == JobState.JOB_STATE_FAILED) {
+      if (recomputing != null
+          && recomputing.getState() == JobState.JOB_STATE_FAILED
+          && !ErrorBounds.hasRejectedLowerTolerance(state.getJobs(), recomputing)) {
         recordFailure(job, recomputing.getFailure());
       } else if (recomputing != null && recomputing.getState() == JobState.JOB_STATE_CANCELLED) {
-        recordObstacle(job, new Obstacle(recomputing.getId() + " was cancelled", false));
+        recordObstacle(job, new Obstacle(recomputing.getId() + " was cancelled", true));
       }
     }
     if (outage.obstacle != null && nowNanos - outage.retryNanos < 0) {
       return outage.obstacle;
     }
-    int stageIndex =
-        job.getStagesList().stream().map(StageRecord::getResult).toList().indexOf(unreadable);
-    JobRecord producer = stageIndex < 0 ? findProducer(unreadable) : null;
-    String cause =
-        stageIndex >= 0
-            ? findStageObstacle(new JobStage(job, stageIndex))
-            : unreadable.equals(job.getSource())
-                ? findProducerObstacle(producer)
-                : "it was uploaded";
-    if (cause != null) {
-      return new Obstacle(cause, false);
-    }
-    if (isLost || nowNanos - outage.startNanos >= GRACE_NANOS) {
-      if (producer == null) {
-        proposeStage(new JobStage(job, stageIndex));
-      } else {
-        proposeResult(job, producer.getId(), outage);
-      }
+    Plan plan = planRecomputation(job, outage, unreadable);
+    if (plan.obstacleCause() != null) {
+      return new Obstacle(plan.obstacleCause(), false);
+    } else if (!state.getRestore().listUnreportedNames().isEmpty()) {
+      return new Obstacle("not every worker has reported since the metadata was restored", true);
+    } else if (isLost || nowNanos - outage.startNanos >= GRACE_NANOS) {
+      plan.proposal().run();
     }
     return null;
+  }
+
+  private Plan planRecomputation(JobRecord job, Outage outage, Manifest unreadable) {
+    int stageIndex =
+        job.getStagesList().stream().map(StageRecord::getResult).toList().indexOf(unreadable);
+    if (stageIndex >= 0) {
+      return new Plan(
+          findStageObstacle(job, stageIndex), () -> proposeStage(new JobStage(job, stageIndex)));
+    } else if (!unreadable.equals(job.getSource())) {
+      return Plan.ofObstacle("it was uploaded");
+    } else if (job.getSpec().hasExport()) {
+      return planProducer(job, outage, job.getSpec().getExport().getSourceJobId());
+    }
+    DatasetRecord dataset = state.findDatasetOf(job);
+    String cause = findStageObstacle(job, 0);
+    if (dataset == null) {
+      return Plan.ofObstacle(describeDeletedDataset(job));
+    } else if (cause != null) {
+      return Plan.ofObstacle(cause);
+    } else if (dataset.getManifest().equals(unreadable)) {
+      return planProducer(job, outage, dataset.getId());
+    }
+    return new Plan(
+        null,
+        () ->
+            term.proposeDecision(
+                "running %s on its recomputed dataset".formatted(job.getId()),
+                LogEntry.newBuilder().setSwitchDataset(job.getId())));
+  }
+
+  /**
+   * Plans to run the job {@code producerId} again, whose result is the source of {@code reader}.
+   */
+  private Plan planProducer(JobRecord reader, Outage outage, String producerId) {
+    JobRecord producer = state.getJobs().findJob(producerId);
+    return producer == null
+            || !Objects.equals(
+                reader.getSource(), RecomputeTransitions.findRetainedResult(state, producer))
+        ? Plan.ofObstacle(
+            "it is not the retained result or dataset of a complete job that is still listed")
+        : new Plan(findProducerObstacle(producer), () -> proposeResult(reader, producerId, outage));
   }
 
   /** It is temporary, since {@code recomputing} fails by itself once its dataset is lost. */
@@ -190,37 +232,34 @@ final class RecomputePolicy {
         });
   }
 
-  private static @Nullable String findStageObstacle(JobStage stage) {
-    JobSpec spec = stage.job().getSpec();
-    if (stage.getKind() == StageKind.STAGE_KIND_ITERATE) {
-      return null;
+  /** Returns why a finished stage of {@code job} from {@code firstIndex} on cannot run again. */
+  private static @Nullable String findStageObstacle(JobRecord job, int firstIndex) {
+    JobSpec spec = RecomputeTransitions.omitWarmStartHint(job.getSpec());
+    for (JobStage stage : JobStage.listStages(job).subList(firstIndex, job.getStagesCount())) {
+      Collection<InputSpec> inputs =
+          switch (stage.getKind()) {
+            case STAGE_KIND_IMPORT -> List.of(spec.getInput(), spec.getVertexList());
+            case STAGE_KIND_JOIN -> spec.getVertexValuesMap().values();
+            default -> List.of();
+          };
+      if (!stage.isFinished() || inputs.isEmpty()) {
+        continue;
+      }
+      if (inputs.stream().anyMatch(input -> input.getUploadedFilesCount() > 0)) {
+        return UPLOAD_CAUSE;
+      } else if (stage.getRecord().getResult().getSummary().getInputVersionsCount() == 0) {
+        return "the version of the input was not recorded";
+      }
     }
-    List<InputSpec> inputs = new ArrayList<>(spec.getVertexValuesMap().values());
-    if (stage.getKind() == StageKind.STAGE_KIND_IMPORT) {
-      inputs.addAll(List.of(spec.getInput(), spec.getVertexList()));
-    }
-    if (inputs.stream().anyMatch(input -> input.getUploadedFilesCount() > 0)) {
-      return "the input was uploaded, and the cluster cannot read it again";
-    }
-    return stage.getRecord().getResult().getSummary().getInputVersionsCount() == 0
-        ? "the version of the input was not recorded"
-        : null;
+    return null;
   }
 
-  private @Nullable JobRecord findProducer(Manifest result) {
-    return state.getJobs().listJobs().stream()
-        .filter(job -> Objects.equals(result, RecomputeTransitions.findRetainedResult(state, job)))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private @Nullable String findProducerObstacle(@Nullable JobRecord source) {
-    if (source == null) {
-      return "it is not the retained result or dataset of a complete job that is still listed";
-    }
+  private @Nullable String findProducerObstacle(JobRecord source) {
     JobSpec spec = source.getSpec();
     if (source.getExportVersion() > 0 || source.getIsResultRead()) {
       return "it may have been read before, and every read of a job has the same values";
+    } else if (source.getHasReleasedInput()) {
+      return UPLOAD_CAUSE;
     } else if (!JobSubmission.listUploadedBlocks(spec).stream()
         .allMatch(block -> state.getBlocks().isReferenced(block.getId()))) {
       return "the job's attachments were deleted";
@@ -229,12 +268,11 @@ final class RecomputePolicy {
           ? "the version of the input was not recorded"
           : null;
     }
-    return state.listDatasets().stream()
-            .anyMatch(dataset ->
-                dataset.getName().equals(spec.getDatasetName())
-                    && dataset.getCreateMillis() <= source.getSubmitMillis())
-        ? null
-        : "dataset '%s' was deleted".formatted(spec.getDatasetName());
+    return state.findDatasetOf(source) == null ? describeDeletedDataset(source) : null;
+  }
+
+  private static String describeDeletedDataset(JobRecord reader) {
+    return "dataset '%s' was deleted".formatted(reader.getSpec().getDatasetName());
   }
 
   /**
@@ -303,8 +341,12 @@ final class RecomputePolicy {
       return false;
     }
     List<StageRecord> earlier = job.getEarlierStagesList();
-    List<StageRecord> needed = earlier.getLast().hasResult() ? List.of(earlier.getLast()) : earlier;
-    boolean hasReturned = needed.stream().allMatch(stage -> isReadable(stage.getResult()));
+    // The default earlier source has no blocks.
+    boolean hasReturned =
+        earlier.getLast().hasResult()
+            ? isReadable(earlier.getLast().getResult())
+            : isReadable(job.getEarlierSource())
+                && earlier.stream().allMatch(stage -> isReadable(stage.getResult()));
     if (hasReturned) {
       outagesByJob.remove(job.getId());
       proposeAbandonment(job, "the holders have returned");
