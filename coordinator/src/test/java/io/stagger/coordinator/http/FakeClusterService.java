@@ -17,6 +17,7 @@ import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -46,6 +47,10 @@ final class FakeClusterService implements ClusterService {
   volatile String invisibilityReason = "no worker sees ";
   volatile FailureKind importFailureKind = FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE;
   volatile ErrorCode blockReadFailure;
+
+  /** If set, an export recomputes its source, which gets this summary, and completes. */
+  volatile JobSummary recomputedSummary;
+
   private final Queue<ErrorCode> plannedFailures = new ArrayDeque<>();
 
   /** Makes the next calls fail with {@code codes}, in order. */
@@ -76,7 +81,10 @@ final class FakeClusterService implements ClusterService {
     if (submissions.size() <= vanishingJobCount) {
       return job.setId("vanished").setState(JobState.JOB_STATE_RUNNING).build();
     }
-    if (spec.hasExport() || !inputVisibility.test(spec)) {
+    if (spec.hasExport() && recomputedSummary != null) {
+      jobs.replaceAll(source -> source.toBuilder().setSummary(recomputedSummary).build());
+      job.setState(JobState.JOB_STATE_COMPLETE).setAccepted(true).setSummary(recomputedSummary);
+    } else if (spec.hasExport() || !inputVisibility.test(spec)) {
       job.setState(JobState.JOB_STATE_FAILED)
           .setFailure(
               Failure.newBuilder()

@@ -301,6 +301,18 @@ class StaggerClientTest {
   }
 
   @Test
+  void jobFileHasTheBoundOfAResultThatItsExportHasRecomputed() {
+    addJobWithResult(JobState.JOB_STATE_COMPLETE);
+    api.service.recomputedSummary = JobSummary.newBuilder().putMetrics("errorBound", 0.02).build();
+    Path output = directory.resolve("output");
+
+    JobStatus exported = client.exportResult("job-0", JobOutput.of(output.toString()));
+
+    assertThat(exported.findMetric("errorBound")).hasValue(0.02);
+    assertThat(output.resolve("job.json")).content().contains("\"errorBound\" : 0.02");
+  }
+
+  @Test
   void failedDownloadLeavesTheEarlierOutputIntact() throws IOException {
     addJobWithResult(JobState.JOB_STATE_COMPLETE);
     var output = new JobOutput(directory.resolve("output").toString(), Map.of(), true);
