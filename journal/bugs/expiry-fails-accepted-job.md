@@ -8,4 +8,4 @@
 - **Test:** `WorkerExpiryScenarioTest.theLastCopiesOfAnAcceptedJobStayUntilTheyReturnOrAreRemoved`.
 
 **Rejected.** Never expiring the holder of any unavailable block: a repeated `run` would wait for a lost result instead of computing a new one.
-So an export that is submitted after the expiry still fails with `DATA_LOST`. It frees nothing, and succeeds when it is repeated after the holder's return.
+So an export keeps no holder from expiring, and still fails with `DATA_LOST`. It frees nothing, and succeeds when it is repeated after the holder's return.

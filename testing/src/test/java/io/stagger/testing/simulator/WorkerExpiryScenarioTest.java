@@ -7,6 +7,7 @@ import io.stagger.coordinator.proto.JobState;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.WorkerInfo;
@@ -70,11 +71,7 @@ class WorkerExpiryScenarioTest extends EphemeralScenario {
     String jobId = submitJob(createStoredSpec(workload));
     BlockId block =
         BlockTable.listBlockIds(getState().getDataset("stored").getManifest()).getFirst();
-    List<WorkerInfo> holders = getState().getBlocks().listLiveHolders(block);
-    cluster.listWorkers().stream()
-        .filter(
-            worker -> holders.stream().anyMatch(info -> info.getHost().equals(worker.getHost())))
-        .forEach(NodeSlot::losePower);
+    List<WorkerInfo> holders = stopHolders(block);
     setSlowdown(1);
 
     simulator.runFor(Duration.ofMinutes(17));
@@ -89,6 +86,25 @@ class WorkerExpiryScenarioTest extends EphemeralScenario {
     simulator.runUntil(() -> getState().getJobs().listActiveJobs().isEmpty(), EXPIRY_TIME);
     assertThat(getJob(jobId).getState())
         .isEqualTo(returns ? JobState.JOB_STATE_COMPLETE : JobState.JOB_STATE_FAILED);
+  }
+
+  @Test
+  void anExportKeepsNoHolderFromExpiring(@TempDir Path directory) {
+    startPools(5, 5, 2);
+    String jobId = submitJob(workload.createSpec());
+    awaitEnd(jobId);
+    BlockId block = BlockTable.listBlockIds(client.readRound(jobId, false).manifest()).getFirst();
+    stopHolders(block);
+    simulator.runFor(Duration.ofSeconds(15));
+    var export = ExportSpec.newBuilder().setSourceJobId(jobId).setLocation(directory.toString());
+    String exportId = submitJob(JobSpec.newBuilder().setExport(export));
+
+    simulator.runFor(Duration.ofMinutes(17));
+
+    assertThat(getJob(exportId).getFailure().getMessage()).contains("every copy of block");
+    cluster.listWorkers().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(5));
+    workload.checkFinalResult(client.readRound(jobId, false));
   }
 
   @Test
@@ -127,6 +143,15 @@ class WorkerExpiryScenarioTest extends EphemeralScenario {
     returnWorker(2);
 
     assertThat(getState().getRestore().listUnreportedNames()).isEmpty();
+  }
+
+  private List<WorkerInfo> stopHolders(BlockId block) {
+    List<WorkerInfo> holders = getState().getBlocks().listLiveHolders(block);
+    cluster.listWorkers().stream()
+        .filter(
+            worker -> holders.stream().anyMatch(info -> info.getHost().equals(worker.getHost())))
+        .forEach(NodeSlot::losePower);
+    return holders;
   }
 
   private void restoreMetadata(List<WorkerSlot> startingWorkers) {

@@ -81,10 +81,14 @@ public final class WorkerExpiry {
     }
   }
 
-  /** Returns the holders of the unavailable blocks that unfinished jobs pin. */
+  /**
+   * Returns the holders of the unavailable blocks that unfinished jobs pin. The failure of an
+   * export or a recomputation frees no block, and lets a repeated command compute a new result.
+   */
   private Set<WorkerInfo> collectAwaitedHolders() {
     BlockTable blocks = state.getBlocks();
     return state.getJobs().listActiveJobs().stream()
+        .filter(job -> !JobTable.isAuxiliary(job) && job.getRecomputedJobId().isEmpty())
         .flatMap(job -> JobTable.listManifests(job).stream())
         .flatMap(manifest -> BlockTable.listBlockIds(manifest).stream())
         .filter(block -> blocks.isUnderReplicated(block) && blocks.listLiveHolders(block).isEmpty())
