@@ -55,6 +55,7 @@ final class AttemptTransitions {
           if (command.getDisablesReassignment()) {
             assignment.setSpec(assignment.getSpec().toBuilder().putTuning("reassignment", "false"));
           }
+          assignment.setOutOfMemoryCount(command.getOutOfMemoryCount());
           recordAttempt(stage, assignment, reservesGenerations);
         }
       }
@@ -167,6 +168,7 @@ final class AttemptTransitions {
   private void recordAttempt(
       JobStage stage, StageAssignment.Builder assignment, boolean reservesGenerations) {
     JobRecord.Builder job = stage.job().toBuilder().setState(JobState.JOB_STATE_RUNNING);
+    job.setOutOfMemoryCount(Math.max(job.getOutOfMemoryCount(), assignment.getOutOfMemoryCount()));
     if (reservesGenerations) {
       ReservedGenerations.reserveMissingRange(job, state);
     }
