@@ -27,6 +27,12 @@ public final class CoordinatorPeers {
         leaderUrl, new ApiRequest(method, pathAndQuery, body, false, RESPONSE_TIMEOUT));
   }
 
+  /** As {@link #forwardRequest}, for a GET request whose response may not fit in memory. */
+  public StreamedBody forwardDownload(URI leaderUrl, String pathAndQuery) {
+    return transport.openBody(
+        leaderUrl, new ApiRequest("GET", pathAndQuery, new byte[0], false, RESPONSE_TIMEOUT));
+  }
+
   public List<CoordinatorStatus> getCoordinators() {
     return new LeaderConnection(config, transport, Duration.ZERO).getCoordinators();
   }

@@ -7,6 +7,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.client.model.ErrorResponse;
 import io.stagger.client.model.Json;
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -71,7 +72,7 @@ final class HttpTransport implements ApiTransport {
         reused == null ? openConnection(coordinator, request.responseTimeout()) : reused;
     Response response;
     try {
-      response = exchangeMessages(connection, coordinator, request);
+      response = readResponse(exchangeHeaders(connection, coordinator, request));
     } catch (IOException | HttpException e) {
       connection.close(CloseMode.IMMEDIATE);
       // The server may have restarted since the connection's last use.
@@ -80,10 +81,7 @@ final class HttpTransport implements ApiTransport {
           && !(e instanceof SocketTimeoutException)) {
         return sendRequest(coordinator, request);
       }
-      throw new StaggerException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "lost contact with %s: %s".formatted(coordinator, e.getMessage()),
-          e);
+      throw describeLostContact(coordinator, e);
     }
     if (response.status() == HttpStatus.SC_OK) {
       pool.addFirst(new IdleConnection(connection, System.nanoTime()));
@@ -91,7 +89,45 @@ final class HttpTransport implements ApiTransport {
     }
     // The server closes a connection whose request body it has not read.
     connection.close(CloseMode.IMMEDIATE);
-    throw response.status() == HttpStatus.SC_UNAUTHORIZED
+    throw describeError(coordinator, response);
+  }
+
+  /** As {@link #sendRequest}, on a connection of its own, which closing the body closes. */
+  StreamedBody openBody(URI coordinator, ApiRequest request) {
+    DefaultBHttpClientConnection connection =
+        openConnection(coordinator, request.responseTimeout());
+    Response error;
+    try {
+      ClassicHttpResponse response = exchangeHeaders(connection, coordinator, request);
+      HttpEntity entity = response.getEntity();
+      if (response.getCode() == HttpStatus.SC_OK && entity != null) {
+        return new StreamedBody(
+            entity.getContentLength(),
+            new FilterInputStream(entity.getContent()) {
+              @Override
+              public void close() {
+                connection.close(CloseMode.IMMEDIATE);
+              }
+            });
+      }
+      error = readResponse(response);
+    } catch (IOException | HttpException e) {
+      connection.close(CloseMode.IMMEDIATE);
+      throw describeLostContact(coordinator, e);
+    }
+    connection.close(CloseMode.IMMEDIATE);
+    throw describeError(coordinator, error);
+  }
+
+  private static StaggerException describeLostContact(URI coordinator, Exception cause) {
+    return new StaggerException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "lost contact with %s: %s".formatted(coordinator, cause.getMessage()),
+        cause);
+  }
+
+  private static StaggerException describeError(URI coordinator, Response response) {
+    return response.status() == HttpStatus.SC_UNAUTHORIZED
         ? new StaggerException(ErrorCode.UNAUTHENTICATED, coordinator + " rejects the API token")
         : parseResponse(response.body(), ErrorResponse.class).error().toException();
   }
@@ -150,7 +186,7 @@ final class HttpTransport implements ApiTransport {
     }
   }
 
-  private Response exchangeMessages(
+  private ClassicHttpResponse exchangeHeaders(
       DefaultBHttpClientConnection connection, URI coordinator, ApiRequest request)
       throws IOException, HttpException {
     var message =
@@ -176,6 +212,10 @@ final class HttpTransport implements ApiTransport {
     connection.flush();
     ClassicHttpResponse response = connection.receiveResponseHeader();
     connection.receiveResponseEntity(response);
+    return response;
+  }
+
+  private static Response readResponse(ClassicHttpResponse response) throws IOException {
     HttpEntity entity = response.getEntity();
     return new Response(
         response.getCode(), entity == null ? new byte[0] : entity.getContent().readAllBytes());

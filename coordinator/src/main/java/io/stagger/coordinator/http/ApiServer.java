@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpsServer;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.CoordinatorPeers;
+import io.stagger.client.StreamedBody;
 import io.stagger.client.TimedWrites;
 import io.stagger.transport.security.ClientCredentials;
 import io.stagger.transport.security.ClusterCredentials;
@@ -31,6 +32,8 @@ public final class ApiServer implements AutoCloseable {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int WRITE_BYTES = 64 << 10;
 
   static {
     // The JDK server takes these settings only as system properties.
@@ -88,15 +91,28 @@ public final class ApiServer implements AutoCloseable {
       if (response.status() == 401) {
         headers.set("WWW-Authenticate", "Bearer");
       }
-      byte[] body = exchange.getRequestMethod().equals("HEAD") ? new byte[0] : response.body();
-      exchange.sendResponseHeaders(response.status(), body.length == 0 ? -1 : body.length);
-      // The interrupt closes the connection of a client that has stopped reading.
-      TimedWrites.writeBytes(
-          exchange.getResponseBody(), body, WRITE_TIMEOUT, Thread.currentThread()::interrupt);
+      writeResponse(exchange, response.status(), response.openBody());
       // Closing would first wait for the rest of a refused request body.
       exchange.getResponseBody().flush();
     } finally {
       permits.ifPresent(Semaphore::release);
+    }
+  }
+
+  /** A failure after the headers closes the connection, so the client sees an incomplete body. */
+  private static void writeResponse(HttpExchange exchange, int status, StreamedBody body)
+      throws IOException {
+    try (InputStream content = body.content()) {
+      long length = exchange.getRequestMethod().equals("HEAD") ? 0 : body.length();
+      exchange.sendResponseHeaders(status, length == 0 ? -1 : length);
+      for (long offset = 0; offset < length; offset += WRITE_BYTES) {
+        // The interrupt closes the connection of a client that has stopped reading.
+        TimedWrites.writeBytes(
+            exchange.getResponseBody(),
+            content.readNBytes(WRITE_BYTES),
+            WRITE_TIMEOUT,
+            Thread.currentThread()::interrupt);
+      }
     }
   }
 

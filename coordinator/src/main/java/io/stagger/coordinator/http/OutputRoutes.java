@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
-import io.stagger.api.result.ResultCodec;
-import io.stagger.api.result.ResultPart;
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
 import io.stagger.client.model.OutputDeletion;
@@ -14,16 +12,11 @@ import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.core.OutputQuery;
 import io.stagger.coordinator.metadata.OutputCatalog;
 import io.stagger.coordinator.metadata.OutputCatalog.Match;
-import io.stagger.formats.npy.NpyHeader;
 import io.stagger.transport.proto.PublishedOutput;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints under {@code /v1/outputs}, which read and change the output catalog. */
@@ -147,40 +140,14 @@ final class OutputRoutes {
     String name = request.getQueryChoice("array", "centroids", "initial-centroids");
     String path = parseSinglePath(request);
     long generation = parseGeneration(request);
-    List<ResultPart.ArraySlice> slices =
-        IntStream.iterate(0, index -> index + 1)
-            .mapToObj(
+    return Response.ofStream(
+        StreamedArray.openArray(
+                name,
                 index -> ServiceCalls.awaitReply(service.readOutputBlock(path, generation, index)))
-            .takeWhile(Optional::isPresent)
-            .flatMap(block -> ResultCodec.decode(block.orElseThrow()).stream())
-            .filter(part -> part.name().equals(name) && part instanceof ResultPart.ArraySlice)
-            .map(ResultPart.ArraySlice.class::cast)
-            .sorted(Comparator.comparingLong(ResultPart.ArraySlice::firstRow))
-            .toList();
-    long rowCount = 0;
-    boolean isWhole = !slices.isEmpty();
-    for (ResultPart.ArraySlice slice : slices) {
-      isWhole &= slice.firstRow() == rowCount;
-      rowCount += slice.getRowCount();
-    }
-    if (!isWhole) {
-      throw new StaggerException(
-          ErrorCode.NOT_FOUND, "the record of %s has no whole array '%s'".formatted(path, name));
-    }
-    return new Response(200, "application/octet-stream", encodeArray(slices, rowCount));
-  }
-
-  private static byte[] encodeArray(List<ResultPart.ArraySlice> slices, long rowCount) {
-    ResultPart.ArraySlice first = slices.getFirst();
-    long[] shape =
-        first.columnCount() == 0
-            ? new long[] {rowCount}
-            : new long[] {rowCount, first.columnCount()};
-    long valueBytes = slices.stream().mapToLong(slice -> slice.values().content().byteSize()).sum();
-    ByteBuffer file = ByteBuffer.allocate(Math.toIntExact(NpyHeader.ENCODED_BYTES + valueBytes));
-    file.put(NpyHeader.encode(first.values().type(), shape));
-    slices.forEach(slice -> file.put(slice.values().content().asByteBuffer()));
-    return file.array();
+            .orElseThrow(() ->
+                new StaggerException(
+                    ErrorCode.NOT_FOUND,
+                    "the record of %s has no whole array '%s'".formatted(path, name))));
   }
 
   private Response deleteOutput(Request request) {

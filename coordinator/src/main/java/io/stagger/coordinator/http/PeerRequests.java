@@ -50,6 +50,11 @@ final class PeerRequests {
       return Optional.empty();
     }
     String query = target.getRawQuery() == null ? "" : "?" + target.getRawQuery();
+    if (method.equals("GET") && path.equals(OutputRoutes.CENTROIDS_PATH)) {
+      return Optional.of(
+          Response.ofStream(
+              runWhileLeading(leaderUrl, () -> peers.forwardDownload(leaderUrl, path + query))));
+    }
     // The leader closes the connection on a body above its limit, and its response is then lost.
     byte[] content =
         request.readBody(
@@ -63,7 +68,7 @@ final class PeerRequests {
   }
 
   /** A paused leader never answers, so {@code forwarding} ends when another one is elected. */
-  private byte[] runWhileLeading(URI leaderUrl, Callable<byte[]> forwarding) throws IOException {
+  private <T> T runWhileLeading(URI leaderUrl, Callable<T> forwarding) throws IOException {
     var response = new FutureTask<>(forwarding);
     Thread thread = Thread.startVirtualThread(response);
     try {

@@ -3,13 +3,24 @@ package io.stagger.coordinator.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.api.StaggerException;
+import io.stagger.client.StreamedBody;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.ErrorResponse;
 import io.stagger.client.model.Json;
+import java.io.ByteArrayInputStream;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** An HTTP response. */
-record Response(int status, String contentType, byte[] body) {
+/** An HTTP response. One with a {@code stream} has an empty {@code body}, and can be read once. */
+record Response(int status, String contentType, byte[] body, @Nullable StreamedBody stream) {
+  Response(int status, String contentType, byte[] body) {
+    this(status, contentType, body, null);
+  }
+
+  static Response ofStream(StreamedBody stream) {
+    return new Response(200, "application/octet-stream", new byte[0], stream);
+  }
+
   static Response ofJson(Object document) {
     return ofJson(200, document);
   }
@@ -38,6 +49,10 @@ record Response(int status, String contentType, byte[] body) {
   }
 
   Response withStatus(int newStatus) {
-    return new Response(newStatus, contentType, body);
+    return new Response(newStatus, contentType, body, stream);
+  }
+
+  StreamedBody openBody() {
+    return stream == null ? new StreamedBody(body.length, new ByteArrayInputStream(body)) : stream;
   }
 }

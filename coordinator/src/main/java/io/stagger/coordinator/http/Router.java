@@ -57,7 +57,11 @@ public final class Router implements EmbeddedApi {
   @Override
   public byte[] handleRequest(String method, URI target, byte[] body) {
     try {
-      return dispatchRequest(method, target, body.length, new ByteArrayInputStream(body)).body();
+      Response response =
+          dispatchRequest(method, target, body.length, new ByteArrayInputStream(body));
+      return response.stream() == null
+          ? response.body()
+          : response.stream().content().readAllBytes();
     } catch (IOException e) {
       throw new StaggerException(ErrorCode.INVALID_INPUT, String.valueOf(e.getMessage()), e);
     }

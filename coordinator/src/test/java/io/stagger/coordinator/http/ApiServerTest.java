@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stagger.api.result.ResultCodec;
+import io.stagger.api.result.ResultPart;
+import io.stagger.api.result.ResultValues;
 import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobTimeline;
@@ -12,20 +15,26 @@ import io.stagger.coordinator.proto.StageView;
 import io.stagger.coordinator.proto.WorkerState;
 import io.stagger.coordinator.proto.WorkerTimeline;
 import io.stagger.coordinator.proto.WorkerView;
+import io.stagger.formats.npy.NpyHeader;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.StageStatistics;
 import io.stagger.transport.proto.TraceSpan;
 import io.stagger.transport.proto.WorkerInfo;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -285,6 +294,46 @@ class ApiServerTest {
     JsonNode timeline = getJson("/v1/jobs/job-0/timeline");
     assertThat(timeline.at("/workers/0/busyPercent").toString()).startsWith("[100,100,50,0,");
     assertThat(timeline.at("/reassignments/0/from").asText()).isEqualTo("worker-1");
+  }
+
+  /**
+   * The array exceeds the sockets' buffers, so its last rows are read after the response starts.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noCoordinatorHoldsAllCentroids(boolean isForwarded) throws Exception {
+    int blockCount = 96;
+    for (int row = blockCount - 1; row >= 0; row--) {
+      api.service.blocks.add(encodeCentroid(row, row));
+    }
+    URI server = isForwarded ? api.followerUrl : api.leaderUrl;
+    String path = "/v1/outputs/centroids?path=/out&generation=1";
+
+    HttpResponse<InputStream> response =
+        http.send(createRequest(server, path).build(), HttpResponse.BodyHandlers.ofInputStream());
+    api.service.blocks.set(0, encodeCentroid(blockCount - 1, -1));
+
+    try (InputStream file = response.body()) {
+      file.skipNBytes(NpyHeader.ENCODED_BYTES);
+      for (int row = 0; row < blockCount; row++) {
+        assertThat(
+                ByteBuffer.wrap(file.readNBytes(1 << 20)).order(ByteOrder.LITTLE_ENDIAN).getFloat())
+            .isEqualTo(row < blockCount - 1 ? row : -1);
+      }
+      assertThat(file.read()).isEqualTo(-1);
+    }
+    HttpResponse<String> error =
+        sendRequest(createRequest(server, path + "&array=initial-centroids"));
+    assertThat(error.statusCode()).isEqualTo(404);
+    assertThat(error.body()).contains("no whole array");
+  }
+
+  private static MemorySegment encodeCentroid(int row, float firstValue) {
+    float[] values = new float[(1 << 20) / Float.BYTES];
+    values[0] = firstValue;
+    return ResultCodec.encode(
+        List.of(
+            new ResultPart.ArraySlice("centroids", row, values.length, ResultValues.of(values))));
   }
 
   private JsonNode getJson(String path) throws Exception {
