@@ -8,6 +8,6 @@
 
 **Fix.** After a refusal, the Java client attaches to an accepted job that matches its request.
 
-**What remains.** Python's `submit_job` with an attachment still raises `REFUSED`; `run_job` looks for the job first.
+**Python.** `submit_job` with an attachment does the same. `test_repeated_key_returns_the_accepted_job` shows it for a lookup and for an array of centroids; the second case was added later, and passed without a change.
 
 **Test.** `ReplacedJobTest.aRetryAttachesAlthoughItsUploadIsRefused` failed before.

@@ -164,11 +164,16 @@ def kmeans(
     """
     has_side_files = is_path(init) or options.get("warm_start") is not None
     _check_keywords(options, points, has_side_files=has_side_files, has_side_tables=False)
+    is_in_files = is_path(points) or is_path_list(points)
+    for name in () if is_in_files else ("ids", "max_bad_rows", "trim"):
+        if options.get(name) not in (None, 0):
+            message = f"{name}= is not supported: each row in memory keeps its id and gets a label"
+            raise StaggerError("INVALID_INPUT", message)
     cluster = _resolve_cluster(cluster, options)
     options |= {"k": k, "metric": metric, "max_rounds": max_rounds, "seed": seed}
     with _create_workspace(options, cluster) as workspace:
         ids = None
-        if is_path(points) or is_path_list(points):
+        if is_in_files:
             workspace.add_input_paths(points)
             workspace.options |= {"columns": _join_names(columns), "id_column": id_column}
         elif is_table(points):
@@ -274,10 +279,6 @@ def _add_point_table(
     workspace: Workspace, table: Any, columns: str | Sequence[Any] | None, id_column: Any
 ) -> npt.NDArray[Any] | None:
     """Return the ids, which stay in this process because the labels follow the rows."""
-    for name in ("ids", "max_bad_rows", "trim"):
-        if workspace.options.get(name) not in (None, 0):
-            message = f"{name}= is not supported: each row of a table keeps its id and gets a label"
-            raise StaggerError("INVALID_INPUT", message)
     ids = None
     if id_column is not None:
         (column,) = select_columns(table, [id_column], "points")
