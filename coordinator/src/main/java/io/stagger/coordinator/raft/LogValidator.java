@@ -1,5 +1,6 @@
 package io.stagger.coordinator.raft;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -8,10 +9,12 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.MD5FileUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +70,31 @@ final class LogValidator {
               .formatted(scan.getLastIndex() + 1, last.file()));
     }
     truncateTail(last, scan);
+  }
+
+  /**
+   * Throws {@link UnreadableLogException} unless the latest snapshot is intact and the log
+   * continues it. A start finds that out by loading them.
+   */
+  void checkSnapshot() throws IOException {
+    Path snapshotDirectory = logDirectory.resolveSibling("sm");
+    Optional<Matcher> latest =
+        matchFiles(snapshotDirectory, SNAPSHOT_NAME).stream()
+            .max(Comparator.comparingLong(name -> Long.parseLong(name.group(1))));
+    long nextIndex = latest.map(name -> Long.parseLong(name.group(1)) + 1).orElse(0L);
+    if (listSegments().stream().limit(1).anyMatch(first -> first.firstIndex() > nextIndex)) {
+      throw new UnreadableLogException(
+          "entry %d is neither in a snapshot nor in %s".formatted(nextIndex, logDirectory));
+    }
+    if (latest.isPresent()) {
+      File file = snapshotDirectory.resolve(latest.get().group()).toFile();
+      try {
+        MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
+      } catch (IOException e) {
+        throw new UnreadableLogException(
+            "snapshot %s does not match its checksum: %s".formatted(file, e.getMessage()));
+      }
+    }
   }
 
   private boolean hasMarker() {

@@ -92,8 +92,10 @@ public final class MetadataBackup {
           "backup %s is incomplete: it has no log of %s".formatted(path, identity.value()));
     }
     try {
-      new LogValidator(copy.getLogDirectory(identity), copy.openMarker(identity).getEntry())
-          .recoverLog();
+      var validator =
+          new LogValidator(copy.getLogDirectory(identity), copy.openMarker(identity).getEntry());
+      validator.recoverLog();
+      validator.checkSnapshot();
     } catch (UnreadableLogException e) {
       throw StaggerException.invalidInput(
           "backup %s is damaged: %s"

@@ -11,6 +11,8 @@ import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeclaredRestoreTest {
   private static final String MARKER_PATTERN = "restored-.*";
@@ -72,6 +74,26 @@ class DeclaredRestoreTest {
     assertThatThrownBy(() -> restoreBackup(identityOnly, 0)).hasMessageContaining("is incomplete");
 
     assertThat(cluster.listFiles(0, ".*")).isEqualTo(files);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupWithDamagedOrMissingSnapshotsIsRefused(boolean isMissing) throws IOException {
+    cluster = new RaftCluster(root, 1);
+    for (int index = 0; index < 3 * RaftCluster.SNAPSHOT_INTERVAL; index++) {
+      cluster.commitEntry("entry-" + index + " ".repeat(1 << 18));
+    }
+    RaftCluster.waitUntil(() -> cluster.listFiles(0, "log_0-.*").isEmpty());
+    cluster.stopAll();
+    for (Path snapshot : cluster.listFiles(0, "snapshot\\.\\d+_\\d+")) {
+      Files.write(snapshot, new byte[1]);
+      if (isMissing) {
+        Files.delete(snapshot);
+      }
+    }
+    Path backup = cluster.copyDisk(0);
+
+    assertThatThrownBy(() -> restoreBackup(backup, 0)).hasMessageContaining("is damaged");
   }
 
   /** Its log is newer than the backup, but may still lack committed entries. */
