@@ -1,11 +1,13 @@
 package io.stagger.testing.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.coordinator.core.OutputQuery;
 import io.stagger.coordinator.metadata.OutputCatalog.Match;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,6 +89,28 @@ class MovedLinkScenarioTest extends OutputScenario {
 
     assertThat(findRecord(FIRST_OUTPUT).orElseThrow().getGeneration()).isEqualTo(generation);
     assertThat(findRecord(LINKED_OUTPUT).orElseThrow().getGeneration()).isEqualTo(lastGeneration);
+  }
+
+  /** The order decides which locations a worker forgets, and a restart repeats every record. */
+  @Test
+  void aWorkerStoresItsLocationsInTheOrderOfTheirExports() throws IOException {
+    for (String name : List.of("first", "second", "first")) {
+      exportCentroids(name);
+    }
+    simulator.runFor(Duration.ofSeconds(2));
+
+    restartOnly(0, 1, 2);
+
+    var disk = cluster.listWorkers().getFirst().getDisk();
+    String name =
+        disk.listFiles().stream()
+            .filter(file -> file.startsWith("output-locations-"))
+            .findAny()
+            .orElseThrow();
+    byte[] content = new byte[(int) disk.getFileSize(name)];
+    disk.readFile(name, 0, MemorySegment.ofArray(content));
+    assertThat(new String(content, UTF_8))
+        .containsSubsequence(getLocation("second"), getLocation("first"));
   }
 
   private Match lookUpOutput() {

@@ -81,6 +81,26 @@ public final class StaleOutputs {
     return hasChanged;
   }
 
+  /**
+   * Returns the exports and deletions among {@code outputs} that are new to this worker. Blocks.
+   */
+  public synchronized List<PublishedOutput> selectUnapplied(List<PublishedOutput> outputs)
+      throws IOException {
+    loadState();
+    return outputs.stream().filter(output -> !isApplied(output)).toList();
+  }
+
+  /** A reported generation may lack parts, so it replaces nothing. */
+  private boolean isApplied(PublishedOutput output) {
+    return generationsByPathHash.getOrDefault(output.getPathHash(), 0L)
+            == getSignedGeneration(output)
+        || (output.getIsReported() && !output.getIsDeleted());
+  }
+
+  private static long getSignedGeneration(PublishedOutput output) {
+    return output.getIsDeleted() ? -output.getGeneration() : output.getGeneration();
+  }
+
   /** Returns whether {@link #retryFailedPublications} has work. Does not block. */
   public boolean hasFailedPublications() {
     return !failedByPathHash.isEmpty();
@@ -140,9 +160,7 @@ public final class StaleOutputs {
       return false;
     }
     long applied = getAppliedGeneration(output.getPathHash());
-    long current = output.getIsDeleted() ? -output.getGeneration() : output.getGeneration();
-    // A reported generation may lack parts, so it replaces nothing.
-    if (applied == current || (output.getIsReported() && !output.getIsDeleted())) {
+    if (isApplied(output)) {
       resolveAttempts(output);
       return false;
     }
@@ -166,7 +184,7 @@ public final class StaleOutputs {
         deleteGeneration(output, replaced);
       }
     }
-    generationsByPathHash.put(output.getPathHash(), current);
+    generationsByPathHash.put(output.getPathHash(), getSignedGeneration(output));
     return true;
   }
 

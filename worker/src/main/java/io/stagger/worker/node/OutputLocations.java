@@ -73,7 +73,7 @@ final class OutputLocations {
   void addLocations(List<String> added) {
     for (String location : added) {
       if (location.startsWith("/")) {
-        hasUnsavedLocation |= !locations.contains(location);
+        hasUnsavedLocation |= locations.isEmpty() || !locations.getLast().equals(location);
         locations.addLast(location);
       }
     }

@@ -254,12 +254,6 @@ public final class WorkerNode {
       case MEMBERSHIP_REGISTERED -> {
         hasUnreportedRollback = false;
         outputScan.clearOutputs();
-        history
-            .getOutputLocations()
-            .addLocations(
-                received.getPublishedOutputsList().reversed().stream()
-                    .flatMap(output -> Stream.of(output.getRealPath(), output.getLocation()))
-                    .toList());
         deleteStaleOutputs(received.getPublishedOutputsList().reversed());
         if (attempts.applyDirective(received) || received.getReplyRequested()) {
           sendHeartbeat();
@@ -295,7 +289,15 @@ public final class WorkerNode {
         outputs.stream().filter(output -> output.getVersion() > outputVersion).toList();
     if (!unseen.isEmpty()) {
       outputVersion = unseen.getLast().getVersion();
-      submitOutputTask(() -> staleOutputs.applyPublications(unseen));
+      submitOutputTask(() -> {
+        // A new process gets the whole catalog, whose old records would evict the latest locations.
+        List<String> locations =
+            staleOutputs.selectUnapplied(unseen).stream()
+                .flatMap(output -> Stream.of(output.getRealPath(), output.getLocation()))
+                .toList();
+        environment.loop().execute(() -> history.getOutputLocations().addLocations(locations));
+        return staleOutputs.applyPublications(unseen);
+      });
     }
   }
 
