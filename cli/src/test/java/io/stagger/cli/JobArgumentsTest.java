@@ -9,6 +9,7 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.ClientConfig;
 import io.stagger.client.JobInput;
+import io.stagger.client.JobOutput;
 import io.stagger.client.JobRequest;
 import io.stagger.client.StaggerClient;
 import io.stagger.client.model.DatasetStatus;
@@ -24,6 +25,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +36,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks on a real cluster that each argument of a job takes effect, or is rejected. */
 class JobArgumentsTest {
@@ -129,6 +133,58 @@ class JobArgumentsTest {
                 .putVertexValues("teleport", edges))) {
       assertThatThrownBy(() -> client.submitJob(request, _ -> {})).hasMessageContaining("only to");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "kmeans --k 2 --input @points.csv --weighted",
+        "kmeans --k 2 --input @points.csv --adjacency-list",
+        "kmeans --k 2 --input @points.csv --target-separator pipe",
+        "pagerank --input @edges.csv --allow-rounding",
+        "pagerank --input @edges.csv --file-order name",
+        "pagerank --input @edges.csv --vertices @edges.csv --file-option vertices.columns=src --file-option vertices.ignore-unmatched=true",
+        "pagerank --input @edges.csv --top 2",
+        "pagerank --input @edges.csv --output-on-workers"
+      })
+  void anOptionThatWouldBeIgnoredIsRejected(String command) throws IOException {
+    runOnCluster(command + " --detach").requireError(2, "does not apply");
+  }
+
+  @Test
+  void anOptionOfAnotherInputIsRejected() {
+    String location = directory.resolve("edges.csv").toString();
+    for (JobRequest request :
+        List.of(
+            JobRequest.forImport(
+                "d", InputKind.POINTS, new JobInput(location, Map.of("undirected", "true"))),
+            createRequest("pagerank", InputKind.GRAPH, "edges.csv")
+                .putVertexValues("teleport", new JobInput(location, Map.of("weighted", "true"))))) {
+      assertThatThrownBy(() -> client.submitJob(request, _ -> {}))
+          .hasMessageContaining("does not apply");
+    }
+  }
+
+  @Test
+  void clustersHaveNoTopRows() {
+    JobStatus job =
+        client.runJob(
+            createRequest("kmeans", InputKind.POINTS, "points.csv").putParameter("k", 2), _ -> {});
+    var output = new JobOutput(directory.resolve("top").toString(), Map.of("top", "2"), false);
+
+    assertThatThrownBy(() -> client.exportResult(job.id(), output))
+        .hasMessageContaining("does not apply");
+  }
+
+  @Test
+  void aJobOfARunFileMayRefuseToOverwrite() throws IOException {
+    writeFile(
+        "keep.toml",
+        "overwrite = true\n[pagerank]\ninput = 'edges.csv'\noutput = 'kept'\noverwrite = false\n");
+    runOnCluster("run @keep.toml --run-id 1").requireSuccess();
+
+    runOnCluster("run @keep.toml --run-id 2").requireError(2, "--overwrite");
+    runOnCluster("run @keep.toml --run-id 2 --overwrite").requireSuccess();
   }
 
   @Test

@@ -27,6 +27,7 @@ public final class StringIdRules {
 
   private static final int MAX_MARKER_LENGTH = "#VALUE!".length();
   private static final Pattern DIGITS = Pattern.compile("\\d+");
+  private static final Pattern BINARY_CHARACTER = Pattern.compile("[\\p{Cc}\\uFFFD]");
   private static final int MAX_QUOTED_LENGTH = 60;
 
   private final ReadOptions options;
@@ -40,6 +41,11 @@ public final class StringIdRules {
     paddedLength = options.getPaddedIdLength();
     hasIntegers =
         2 * sampleIds.stream().filter(INTEGER.asMatchPredicate()).count() > sampleIds.size();
+  }
+
+  /** Returns whether a sample of a column of bytes is no text, so that no rule applies to it. */
+  public static boolean containsBinaryId(List<String> sampleIds) {
+    return sampleIds.stream().anyMatch(BINARY_CHARACTER.asPredicate());
   }
 
   /** Returns {@code id} for an error message: in quotes, short, and free of control characters. */

@@ -179,6 +179,13 @@ class IdRulesTest {
   }
 
   @Test
+  void aNamedIndexBesideASourceAndATargetIsNoId() throws IOException {
+    InputFile file = createFile("table", TestFiles.readResource("arrow-edge-index.parquet"));
+
+    assertThat(readRows(file, Map.of())).containsExactly("1|2", "2|3");
+  }
+
+  @Test
   void noRuleAppliesToBinaryIds() throws Exception {
     InputFile file = writeEdges("parquet", "unhex('20' || md5(range::VARCHAR))", "unhex('02ff20')");
 

@@ -134,6 +134,56 @@ class SyntaxInIdsTest {
         .hasMessageContaining("b: the second row");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"@", "\"v@\""})
+  void aBooleanOfJsonIsNoId(String id) {
+    String text =
+        repeatRow("{\"src\": %s, \"dst\": %1$s}".formatted(id)) + "{\"src\": 1, \"dst\": false}\n";
+
+    assertThatThrownBy(() -> readEdges("a.jsonl", text, Map.of()))
+        .hasMessageContaining("column 'dst' is false");
+  }
+
+  @Test
+  void aWeightOfJsonMayBeInQuotes() {
+    String text =
+        "{\"src\": 1, \"dst\": 2, \"w\": \"0.5\"}\n{\"src\": 2, \"dst\": 3, \"w\": \"7f\"}\n";
+    var file = TestFiles.createFile("a.jsonl", text.getBytes(UTF_8));
+
+    assertThat(TestFiles.readEdges(file, RowShape.WEIGHTED_EDGE, Map.of("max-bad-rows", "1"), 50))
+        .containsExactly("1|2|0.5");
+  }
+
+  @Test
+  void anArrayThatSpansLinesIsNamed() {
+    var file = TestFiles.createFile("id,emb\n" + repeatRow("@,\"[1.5 2.5  3.5\n 4.5 5.5 ]\""));
+
+    for (var options : List.of(Map.of("id-column", "id"), Map.of("columns", "emb"))) {
+      assertThatThrownBy(() -> TestFiles.readPoints(file, options, 50))
+          .hasMessageContainingAll("spans lines", "tolist");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "aaaa@.org\tmail.example.com|web.net|x-y.de",
+        "aaaa@.org\tmail.example.com web.net",
+        "http://a.org/@\thttps://b.net/x/y http://c.de",
+        "ann@\tbob;eve_x"
+      })
+  void aListOfIdsThatDifferInLettersIsNoId(String row) {
+    assertThatThrownBy(() -> readEdges("input", "src\tdst\n" + repeatRow(row), Map.of()))
+        .hasMessageContaining("--target-separator");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ann@\tThe Matrix", "a@.org\tMr. Smith", "http://a.org/@\thttp://b.org/x,y"})
+  void anIdMayHaveASeparator(String row) {
+    assertThat(readEdges("input", "src\tdst\n" + repeatRow(row), Map.of())).hasSize(20);
+  }
+
   /** Returns 20 lines, in which {@code @} is the number of the line. */
   private static String repeatRow(String row) {
     return IntStream.rangeClosed(1, 20)

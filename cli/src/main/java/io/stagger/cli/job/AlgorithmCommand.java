@@ -185,6 +185,9 @@ abstract class AlgorithmCommand extends JobHostCommand {
     }
     if (outputOptions.location != null) {
       System.err.println("--detach writes no --output. Get the result with 'stagger job result'.");
+    } else if (outputOptions.hasWriterOption()) {
+      throw StaggerException.invalidInput(
+          "an option of the output does not apply to --detach; pass it to 'stagger job result'");
     }
     return runOnCluster(runners -> printJob(runners.get().submitJob(request)));
   }

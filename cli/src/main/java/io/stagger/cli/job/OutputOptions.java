@@ -33,6 +33,10 @@ final class OutputOptions {
   /** Set by the commands whose result can have ranks. */
   @Nullable Integer topCount;
 
+  boolean hasWriterOption() {
+    return overwrite || format != null || onWorkers || topCount != null;
+  }
+
   JobOutput getOutput() {
     if (location == null) {
       throw StaggerException.invalidInput("--output is required");

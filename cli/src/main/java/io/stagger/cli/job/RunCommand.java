@@ -253,11 +253,16 @@ public final class RunCommand extends JobHostCommand {
       }
     }
     AlgorithmCommand command = factory.get();
-    parseArguments(command, "[" + name + "]", arguments.subList(1, arguments.size()));
+    ParseResult parsed =
+        parseArguments(command, "[" + name + "]", arguments.subList(1, arguments.size()));
     if (command.outputOptions.location == null) {
       throw StaggerException.invalidInput("%s, [%s]: 'output' is required".formatted(file, name));
     }
-    command.outputOptions.overwrite |= overwrite;
+    // The command line overrides the job's key, which overrides the top-level one.
+    if (!parsed.hasMatchedOption("--overwrite")
+        || spec.commandLine().getParseResult().hasMatchedOption("--overwrite")) {
+      command.outputOptions.overwrite |= overwrite;
+    }
     return command;
   }
 

@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,26 +47,47 @@ final class JobSpecs {
 
   private static final long MAX_DEADLINE_SECONDS = 1_000_000_000;
 
-  private static final Set<String> INPUT_OPTIONS =
+  /** The options of every input. */
+  private static final Set<String> COMMON_OPTIONS =
       Set.of(
           FileCount.OPTION,
-          "file-order",
-          "target-separator",
-          "adjacency-list",
           "columns",
           "delimiter",
           "quotes",
           "comments",
           "trim",
           "max-bad-rows",
-          "allow-rounding",
           "header",
           "column-names",
-          "id-column",
-          "ids",
-          "ignore-unmatched",
-          "undirected",
-          "weighted");
+          "ids");
+
+  /** What an input holds, and the further options that its readers apply. */
+  @SuppressWarnings("ImmutableEnumChecker")
+  private enum InputRole {
+    EDGES("edges", "target-separator", "adjacency-list", "undirected", "weighted"),
+    POINTS("points", "file-order", "allow-rounding", "id-column"),
+    VERTICES("a vertex list"),
+    VERTEX_VALUES("vertex values", "ignore-unmatched");
+
+    final String description;
+    final Set<String> options;
+
+    InputRole(String description, String... options) {
+      this.description = description;
+      this.options = Set.of(options);
+    }
+  }
+
+  private static final Set<String> INPUT_OPTIONS =
+      Stream.concat(
+              COMMON_OPTIONS.stream(),
+              Stream.of(InputRole.values()).flatMap(role -> role.options.stream()))
+          .collect(Collectors.toUnmodifiableSet());
+
+  /** The built-in algorithms whose result has no ranks. */
+  private static final Set<String> UNRANKED_ALGORITHMS =
+      Set.of("kmeans", "assign", "wcc", "sssp", "bfs");
+
   private static final Set<String> EXPORT_OPTIONS =
       Set.of(
           ExportOptions.FORMAT,
@@ -112,15 +134,19 @@ final class JobSpecs {
                     : SyncMode.SYNC_MODE_PARTIAL)
             .setDeadlineMillis((long) Math.ceil(job.deadlineSeconds() * 1e3));
     if (job.input() != null) {
-      spec.setInput(convertInput(job.input()));
+      spec.setInput(
+          convertInput(
+              job.input(), job.kind() == InputKind.POINTS ? InputRole.POINTS : InputRole.EDGES));
     }
     if (job.vertexList() != null) {
-      spec.setVertexList(convertInput(job.vertexList()));
+      spec.setVertexList(convertInput(job.vertexList(), InputRole.VERTICES));
     }
     job.attachments()
         .forEach(
             (name, handles) -> Attachments.putBlocks(spec, name, decodeAttachment(name, handles)));
-    job.vertexValues().forEach((name, input) -> spec.putVertexValues(name, convertInput(input)));
+    job.vertexValues()
+        .forEach((name, input) ->
+            spec.putVertexValues(name, convertInput(input, InputRole.VERTEX_VALUES)));
     Stream.concat(Stream.of(job.input(), job.vertexList()), job.vertexValues().values().stream())
         .filter(input -> input != null && input.uploadable())
         .forEach(input -> spec.addUploadableLocations(requireField("location", input.location())));
@@ -170,6 +196,11 @@ final class JobSpecs {
     Map<String, String> options = new TreeMap<>(checkOptions(export.options(), EXPORT_OPTIONS));
     OutputFormat.parse(options);
     TopRows.parseCount(options);
+    if (options.containsKey(ExportOptions.TOP)
+        && UNRANKED_ALGORITHMS.contains(Objects.toString(job.algorithm()))) {
+      throw StaggerException.invalidInput(
+          "the option top selects ranks, so it does not apply to " + job.algorithm());
+    }
     if (staged && ExportOptions.parse(options).onWorkers()) {
       throw StaggerException.invalidInput(
           "'staged=true' does not apply to the option on-workers, with which the workers publish");
@@ -244,7 +275,7 @@ final class JobSpecs {
     }
   }
 
-  private static InputSpec convertInput(JobSubmission.Input input) {
+  private static InputSpec convertInput(JobSubmission.Input input, InputRole role) {
     if (input.options().containsKey("accept-lost-shards")) {
       throw StaggerException.invalidInput(
           "the option accept-lost-shards no longer exists; set file-count (--file-count) to the number of files that the job must find");
@@ -254,6 +285,16 @@ final class JobSpecs {
         InputSpec.newBuilder()
             .setLocation(requireField("location", input.location()))
             .putAllOptions(checkOptions(input.options(), INPUT_OPTIONS));
+    input
+        .options()
+        .forEach((name, value) -> {
+          if (!COMMON_OPTIONS.contains(name)
+              && !role.options.contains(name)
+              && !value.equals("false")) {
+            throw StaggerException.invalidInput(
+                "the option %s does not apply to %s".formatted(name, role.description));
+          }
+        });
     for (JobSubmission.UploadedFile file : input.uploadedFiles()) {
       spec.addUploadedFiles(
           UploadedFile.newBuilder()

@@ -1,16 +1,11 @@
 package io.stagger.formats.arrow;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
-import com.github.luben.zstd.ZstdInputStream;
+import io.stagger.formats.arrow.ArrowBuffer.WindowSize;
 import io.stagger.formats.file.OpenSplit;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.apache.arrow.flatbuf.Buffer;
-import org.apache.arrow.flatbuf.CompressionType;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.FieldNode;
 import org.apache.arrow.flatbuf.RecordBatch;
@@ -20,16 +15,17 @@ import org.apache.arrow.flatbuf.UnionMode;
 
 /** The nodes and buffers of one record batch, which its fields consume in depth-first order. */
 final class ArrowBatch {
-  private static final long UNCOMPRESSED = -1;
-
   private final OpenSplit split;
   private final ArrowMessages.Entry entry;
   private final RecordBatch batch;
+  private final WindowSize windowSize;
+  private final List<ArrowBuffer> buffers = new ArrayList<>();
   private int nodeIndex;
   private int bufferIndex;
   private int viewIndex;
 
-  ArrowBatch(OpenSplit split, ArrowMessages.Entry entry, RecordBatch batch) {
+  ArrowBatch(OpenSplit split, ArrowMessages.Entry entry, RecordBatch batch, WindowSize windowSize) {
+    this.windowSize = windowSize;
     this.split = split;
     this.entry = entry;
     this.batch = batch;
@@ -46,36 +42,27 @@ final class ArrowBatch {
             Objects.checkIndex(viewIndex++, batch.variadicBufferCountsLength())));
   }
 
-  /** Returns the decompressed content of the next buffer. */
-  ByteBuffer readBuffer() {
-    Buffer buffer = batch.buffers(Objects.checkIndex(bufferIndex++, batch.buffersLength()));
-    Objects.checkFromIndexSize(buffer.offset(), buffer.length(), entry.message().bodyLength());
-    ByteBuffer stored =
-        ArrowMessages.readBytes(split, entry.bodyStart() + buffer.offset(), buffer.length());
-    long length =
-        batch.compression() == null || !stored.hasRemaining() ? UNCOMPRESSED : stored.getLong();
-    return (length == UNCOMPRESSED
-            ? stored.slice()
-            : decompress(stored, ArrowMessages.checkBufferLength(length)))
-        .order(LITTLE_ENDIAN);
+  /** Returns the next buffer, for accesses in ascending order. */
+  ArrowBuffer readBuffer() {
+    return readBuffer(windowSize);
   }
 
-  private ByteBuffer decompress(ByteBuffer stored, int length) {
-    if (batch.compression().codec() == CompressionType.LZ4_FRAME) {
-      return ByteBuffer.wrap(Lz4Frame.decompressFrame(stored, length));
-    }
-    var compressed =
-        new ByteArrayInputStream(
-            stored.array(), stored.arrayOffset() + stored.position(), stored.remaining());
-    try (InputStream input = new ZstdInputStream(compressed)) {
-      byte[] content = input.readNBytes(length);
-      ArrowMessages.checkState(
-          content.length == length && input.read() < 0,
-          "a compressed buffer does not have its stated length");
-      return ByteBuffer.wrap(content);
-    } catch (IOException e) {
-      throw new IllegalStateException(e.getMessage(), e);
-    }
+  ArrowBuffer readBuffer(WindowSize size) {
+    Buffer buffer = batch.buffers(Objects.checkIndex(bufferIndex++, batch.buffersLength()));
+    Objects.checkFromIndexSize(buffer.offset(), buffer.length(), entry.message().bodyLength());
+    buffers.add(
+        new ArrowBuffer(
+            split,
+            entry.bodyStart() + buffer.offset(),
+            buffer.length(),
+            batch.compression(),
+            size));
+    return buffers.getLast();
+  }
+
+  /** Verifies the checksums of the buffers that have been read only in part. */
+  void verifyBuffers() {
+    buffers.forEach(ArrowBuffer::verifyRest);
   }
 
   /** Consumes {@code field} without reading its buffers. */

@@ -1,19 +1,25 @@
 package io.stagger.formats.arrow;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stagger.formats.Column;
+import io.stagger.formats.arrow.ArrowBuffer.WindowSize;
 import io.stagger.formats.row.RowSource;
 import io.stagger.formats.row.RowValues;
 import java.nio.ByteBuffer;
-import java.nio.FloatBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.DictionaryEncoding;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.FieldNode;
+import org.apache.arrow.flatbuf.FixedSizeBinary;
 import org.apache.arrow.flatbuf.FixedSizeList;
 import org.apache.arrow.flatbuf.FloatingPoint;
 import org.apache.arrow.flatbuf.Int;
@@ -26,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param floats the content of a float32 column without nulls, which a list copies in bulk
  */
-record ArrowColumn(int length, Values values, @Nullable FloatBuffer floats) {
+record ArrowColumn(int length, Values values, @Nullable ArrowBuffer floats) {
   private static final int VIEW_BYTES = 16;
   private static final int MAX_INLINE_BYTES = 12;
 
@@ -51,6 +57,7 @@ record ArrowColumn(int length, Values values, @Nullable FloatBuffer floats) {
           Type.Utf8View,
           Type.Binary,
           Type.LargeBinary,
+          Type.FixedSizeBinary,
           Type.BinaryView ->
           Column.Kind.TEXT;
       case Type.List, Type.LargeList, Type.FixedSizeList ->
@@ -63,11 +70,29 @@ record ArrowColumn(int length, Values values, @Nullable FloatBuffer floats) {
     };
   }
 
+  static boolean isBinary(Field field) {
+    return switch (getElementField(field).typeType()) {
+      case Type.Binary, Type.LargeBinary, Type.BinaryView, Type.FixedSizeBinary -> true;
+      default -> false;
+    };
+  }
+
+  static boolean isFloat16(Field field) {
+    Field element = getElementField(field);
+    return element.typeType() == Type.FloatingPoint
+        && ((FloatingPoint) element.type(new FloatingPoint())).precision() == Precision.HALF;
+  }
+
+  /** Returns the field of the elements of a list, or else {@code field}. */
+  static Field getElementField(Field field) {
+    return field.childrenLength() == 0 ? field : field.children(0);
+  }
+
   /** Consumes {@code field} from {@code batch}. {@code dictionaries} has the values by id. */
   static ArrowColumn readColumn(
       Field field,
       ArrowBatch batch,
-      Map<Long, List<@Nullable Object>> dictionaries,
+      Map<Long, ArrowDictionary> dictionaries,
       boolean isDictionary) {
     FieldNode node = batch.readNode();
     int length = Math.toIntExact(node.length());
@@ -75,26 +100,22 @@ record ArrowColumn(int length, Values values, @Nullable FloatBuffer floats) {
     if (encoding == null && field.typeType() == Type.Null) {
       return new ArrowColumn(length, _ -> null, null);
     }
-    ByteBuffer validity = batch.readBuffer();
-    FloatBuffer floats = null;
+    ArrowBuffer validity = batch.readBuffer();
+    ArrowBuffer floats = null;
     Values values;
     if (encoding != null) {
       Values indexes = readIntegers(encoding.indexType(), batch.readBuffer());
-      List<@Nullable Object> dictionary = dictionaries.getOrDefault(encoding.id(), List.of());
-      values =
-          index ->
-              dictionary.get(
-                  Math.toIntExact((Long) Objects.requireNonNull(indexes.getValue(index))));
+      ArrowDictionary dictionary = dictionaries.getOrDefault(encoding.id(), new ArrowDictionary());
+      values = index -> dictionary.getValue((Long) Objects.requireNonNull(indexes.getValue(index)));
     } else if (field.typeType() == Type.FloatingPoint) {
-      ByteBuffer data = batch.readBuffer();
+      ArrowBuffer data = batch.readBuffer();
       short precision = ((FloatingPoint) field.type(new FloatingPoint())).precision();
-      floats = precision == Precision.SINGLE ? data.asFloatBuffer() : null;
+      floats = precision == Precision.SINGLE ? data : null;
       values =
           switch (precision) {
-            case Precision.HALF ->
-                index -> Float.float16ToFloat(data.getShort(index * Short.BYTES));
-            case Precision.SINGLE -> index -> data.getFloat(index * Float.BYTES);
-            default -> index -> data.getDouble(index * Double.BYTES);
+            case Precision.HALF -> index -> Float.float16ToFloat(data.getShort(index));
+            case Precision.SINGLE -> index -> Float.intBitsToFloat(data.getInt(index));
+            default -> index -> Double.longBitsToDouble(data.getLong(index));
           };
     } else {
       values = readValues(field, batch, dictionaries);
@@ -106,21 +127,22 @@ record ArrowColumn(int length, Values values, @Nullable FloatBuffer floats) {
   }
 
   private static Values readValues(
-      Field field, ArrowBatch batch, Map<Long, List<@Nullable Object>> dictionaries) {
+      Field field, ArrowBatch batch, Map<Long, ArrowDictionary> dictionaries) {
     byte type = field.typeType();
     if (type == Type.FixedSizeList) {
       int size = ((FixedSizeList) field.type(new FixedSizeList())).listSize();
       ArrowColumn elements = readColumn(field.children(0), batch, dictionaries, false);
       return index -> elements.copyList(Math.multiplyExact(index, size), size);
     }
-    ByteBuffer data = batch.readBuffer();
+    ArrowBuffer data = batch.readBuffer();
     IntUnaryOperator offsets =
         type == Type.LargeList || type == Type.LargeUtf8 || type == Type.LargeBinary
-            ? index -> Math.toIntExact(data.getLong(index * Long.BYTES))
-            : index -> data.getInt(index * Integer.BYTES);
+            ? index -> Math.toIntExact(data.getLong(index))
+            : index -> data.getInt(index);
     return switch (type) {
       case Type.Int -> readIntegers((Int) field.type(new Int()), data);
       case Type.Bool -> index -> getBit(data, index);
+      case Type.FixedSizeBinary -> readFixedSizeValues(field, data);
       case Type.Utf8View, Type.BinaryView -> readViews(data, batch);
       case Type.List, Type.LargeList -> {
         ArrowColumn elements = readColumn(field.children(0), batch, dictionaries, false);
@@ -130,65 +152,69 @@ record ArrowColumn(int length, Values values, @Nullable FloatBuffer floats) {
                 offsets.applyAsInt(index + 1) - offsets.applyAsInt(index));
       }
       default -> {
-        ByteBuffer text = batch.readBuffer();
-        yield index ->
-            copyBytes(
-                text,
-                offsets.applyAsInt(index),
-                offsets.applyAsInt(index + 1) - offsets.applyAsInt(index));
+        ArrowBuffer text = batch.readBuffer();
+        yield index -> {
+          int start = offsets.applyAsInt(index);
+          return text.copyBytes(start, offsets.applyAsInt(index + 1) - start);
+        };
       }
     };
   }
 
-  private static Values readIntegers(Int type, ByteBuffer data) {
+  private static Values readIntegers(Int type, ArrowBuffer data) {
     boolean isSigned = type.isSigned();
     long mask = isSigned ? -1 : -1L >>> (Long.SIZE - type.bitWidth());
     return switch (type.bitWidth()) {
-      case Byte.SIZE -> index -> data.get(index) & mask;
-      case Short.SIZE -> index -> data.getShort(index * Short.BYTES) & mask;
-      case Integer.SIZE -> index -> data.getInt(index * Integer.BYTES) & mask;
-      case Long.SIZE ->
-          index -> RowValues.convertInteger(data.getLong(index * Long.BYTES), !isSigned);
+      case Byte.SIZE -> index -> data.getByte(index) & mask;
+      case Short.SIZE -> index -> data.getShort(index) & mask;
+      case Integer.SIZE -> index -> data.getInt(index) & mask;
+      case Long.SIZE -> index -> RowValues.convertInteger(data.getLong(index), !isSigned);
       default ->
           throw new IllegalStateException("an integer has %d bits".formatted(type.bitWidth()));
     };
   }
 
   /** A view has a length, and then the bytes, or else a prefix, a buffer index and an offset. */
-  private static Values readViews(ByteBuffer views, ArrowBatch batch) {
-    List<ByteBuffer> buffers =
-        Stream.generate(batch::readBuffer).limit(batch.readViewBufferCount()).toList();
+  private static Values readViews(ArrowBuffer views, ArrowBatch batch) {
+    List<ArrowBuffer> buffers =
+        Stream.generate(() -> batch.readBuffer(WindowSize.WHOLE))
+            .limit(batch.readViewBufferCount())
+            .toList();
     return index -> {
-      int start = index * VIEW_BYTES;
-      int byteCount = views.getInt(start);
+      ByteBuffer view =
+          ByteBuffer.wrap(views.copyBytes((long) index * VIEW_BYTES, VIEW_BYTES))
+              .order(LITTLE_ENDIAN);
+      int byteCount = view.getInt(0);
       return byteCount <= MAX_INLINE_BYTES
-          ? copyBytes(views, start + Integer.BYTES, byteCount)
-          : copyBytes(
-              buffers.get(views.getInt(start + 2 * Integer.BYTES)),
-              views.getInt(start + 3 * Integer.BYTES),
-              byteCount);
+          ? Arrays.copyOfRange(view.array(), Integer.BYTES, Integer.BYTES + byteCount)
+          : buffers
+              .get(view.getInt(2 * Integer.BYTES))
+              .copyBytes(view.getInt(3 * Integer.BYTES), byteCount);
+    };
+  }
+
+  /** A UUID becomes text, as in Parquet. */
+  private static Values readFixedSizeValues(Field field, ArrowBuffer data) {
+    int width = ((FixedSizeBinary) field.type(new FixedSizeBinary())).byteWidth();
+    boolean isUuid =
+        IntStream.range(0, field.customMetadataLength())
+            .anyMatch(entry -> "arrow.uuid".equals(field.customMetadata(entry).value()));
+    return index -> {
+      ByteBuffer value = ByteBuffer.wrap(data.copyBytes((long) index * width, width));
+      return isUuid
+          ? new UUID(value.getLong(), value.getLong()).toString().getBytes(UTF_8)
+          : value.array();
     };
   }
 
   private Object copyList(int start, int count) {
-    Objects.checkFromIndexSize(
-        start, count, floats == null ? length : Math.min(length, floats.limit()));
-    if (floats == null) {
-      return IntStream.range(start, start + count).mapToObj(values::getValue).toList();
-    }
-    float[] elements = new float[count];
-    floats.get(start, elements);
-    return elements;
+    Objects.checkFromIndexSize(start, count, length);
+    return floats == null
+        ? IntStream.range(start, start + count).mapToObj(values::getValue).toList()
+        : floats.copyFloats(start, count);
   }
 
-  private static byte[] copyBytes(ByteBuffer source, int start, int count) {
-    Objects.checkFromIndexSize(start, count, source.limit());
-    byte[] bytes = new byte[count];
-    source.get(start, bytes);
-    return bytes;
-  }
-
-  private static long getBit(ByteBuffer bitmap, int index) {
-    return (bitmap.get(index / Byte.SIZE) >> (index % Byte.SIZE)) & 1;
+  private static long getBit(ArrowBuffer bitmap, int index) {
+    return (bitmap.getByte(index / Byte.SIZE) >> (index % Byte.SIZE)) & 1;
   }
 }

@@ -12,6 +12,7 @@ import org.apache.arrow.flatbuf.Endianness;
 import org.apache.arrow.flatbuf.Footer;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.flatbuf.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +35,15 @@ final class ArrowMessages {
   private final OpenSplit split;
   private final @Nullable Footer footer;
   private final Schema schema;
+  private final long rangeStart;
+  private final long rangeEnd;
   private int blockIndex;
   private long position;
 
   ArrowMessages(OpenSplit split) {
     this.split = split;
+    rangeStart = 0;
+    rangeEnd = Long.MAX_VALUE;
     if (split.isCompressed()) {
       throw split.createError("an Arrow file must not be compressed as a whole");
     }
@@ -61,24 +66,70 @@ final class ArrowMessages {
     checkState(schema.endianness() == Endianness.Little, "it is big-endian");
   }
 
+  private ArrowMessages(ArrowMessages all, long rangeStart, long rangeEnd) {
+    this.rangeStart = rangeStart;
+    this.rangeEnd = rangeEnd;
+    split = all.split;
+    footer = all.footer;
+    schema = all.schema;
+    position = all.position;
+    blockIndex = all.blockIndex;
+  }
+
+  /** Returns a copy of this cursor that omits the record batches which start outside a range. */
+  ArrowMessages selectRange(long start, long end) {
+    return new ArrowMessages(this, start, end);
+  }
+
   Schema getSchema() {
     return schema;
   }
 
   /** Returns the next batch of records or of a dictionary, or null after the last. */
   @Nullable Entry readNext() {
-    if (footer == null) {
-      return readEntry();
+    return footer == null ? readNextOfStream() : readNextOfFile(footer);
+  }
+
+  private @Nullable Entry readNextOfStream() {
+    while (position < rangeEnd || position == split.getStoredSize()) {
+      Entry entry = readEntry();
+      if (entry == null
+          || entry.start >= rangeStart
+          || entry.message.headerType() != MessageHeader.RecordBatch) {
+        return entry;
+      }
     }
-    int recordIndex = blockIndex - footer.dictionariesLength();
-    if (recordIndex >= footer.recordBatchesLength()) {
-      return null;
+    return null;
+  }
+
+  private @Nullable Entry readNextOfFile(Footer blocks) {
+    int dictionaryCount = blocks.dictionariesLength();
+    while (blockIndex - dictionaryCount < blocks.recordBatchesLength()) {
+      int index = blockIndex++;
+      position =
+          (index < dictionaryCount
+                  ? blocks.dictionaries(index)
+                  : blocks.recordBatches(index - dictionaryCount))
+              .offset();
+      checkState(
+          position >= 0 && position < split.getStoredSize(),
+          "the footer lists a message outside the file");
+      if (index < dictionaryCount || (position >= rangeStart && position < rangeEnd)) {
+        return Objects.requireNonNull(readEntry(), "the footer lists an empty message");
+      }
     }
-    position =
-        (recordIndex < 0 ? footer.dictionaries(blockIndex) : footer.recordBatches(recordIndex))
-            .offset();
-    blockIndex++;
-    return Objects.requireNonNull(readEntry(), "the footer lists an empty message");
+    return null;
+  }
+
+  /** Reads all remaining messages, and returns the number of their rows. */
+  long countRows() {
+    long rowCount = 0;
+    for (Entry entry = readNext(); entry != null; entry = readNext()) {
+      if (entry.message.headerType() == MessageHeader.RecordBatch) {
+        rowCount += ((RecordBatch) entry.message.header(new RecordBatch())).length();
+      }
+    }
+    return rowCount;
   }
 
   private @Nullable Entry readEntry() {

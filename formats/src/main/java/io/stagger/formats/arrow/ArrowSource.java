@@ -3,6 +3,7 @@ package io.stagger.formats.arrow;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.Column;
 import io.stagger.formats.FileHead;
+import io.stagger.formats.arrow.ArrowBuffer.WindowSize;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.parquet.PandasIndex;
 import io.stagger.formats.row.RowSource;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,24 +32,42 @@ import org.jspecify.annotations.Nullable;
 final class ArrowSource implements RowSource {
   private static final int SAMPLE_ROW_COUNT = 32;
 
+  private static final int SAMPLE_WINDOW_BYTES = 4 << 10;
+
+  /** The windows of the selected columns share this size, within the limits below. */
+  private static final int TOTAL_WINDOW_BYTES = 16 << 20;
+
+  /** A smaller window would multiply the requests to S3. */
+  private static final int MIN_WINDOW_BYTES = 256 << 10;
+
+  private static final int MAX_WINDOW_BYTES = 4 << 20;
+
   private final OpenSplit split;
+
+  /** Stays before the first batch. */
+  private final ArrowMessages messages;
+
   private final List<Field> fields;
   private final FileHead head;
   private final Map<Integer, List<@Nullable Object>> samples = new HashMap<>();
-  private Cursor rows;
+  private final Cursor rows;
 
   ArrowSource(OpenSplit split) {
     this.split = split;
-    Schema schema = new ArrowMessages(split).getSchema();
+    messages = new ArrowMessages(split);
+    Schema schema = messages.getSchema();
     fields = IntStream.range(0, schema.fieldsLength()).mapToObj(schema::fields).toList();
+    rows = new Cursor(split.getStart(), split.getEnd());
     PandasIndex pandasIndex = parsePandasIndex(schema);
     List<Column.Kind> kinds = fields.stream().map(ArrowColumn::classifyField).toList();
+    // A split without a batch needs no sample, and reads as a file without rows.
     boolean hasRows =
-        readSamples(
-            IntStream.range(0, fields.size())
-                .filter(column -> kinds.get(column).isNumeric())
-                .boxed()
-                .toList());
+        rows.hasNextBatch()
+            && readSamples(
+                IntStream.range(0, fields.size())
+                    .filter(column -> kinds.get(column).isNumeric())
+                    .boxed()
+                    .toList());
     List<Column> columns = new ArrayList<>();
     for (int column = 0; column < fields.size(); column++) {
       String name = Objects.requireNonNullElse(fields.get(column).name(), "");
@@ -64,7 +84,6 @@ final class ArrowSource implements RowSource {
             hasRows ? FileHead.Evidence.ROWS : FileHead.Evidence.NO_ROWS,
             FileHead.Header.DECLARED,
             columns);
-    rows = new Cursor(List.of(), split.getStart(), split.getEnd());
   }
 
   private static PandasIndex parsePandasIndex(Schema schema) {
@@ -84,7 +103,8 @@ final class ArrowSource implements RowSource {
 
   /** Returns whether the file has rows. */
   private boolean readSamples(List<Integer> columns) {
-    var cursor = new Cursor(columns, 0, Long.MAX_VALUE);
+    var cursor = new Cursor(0, Long.MAX_VALUE);
+    cursor.selectColumns(columns, new WindowSize(SAMPLE_WINDOW_BYTES, MAX_WINDOW_BYTES));
     columns.forEach(column -> samples.put(column, new ArrayList<>()));
     int rowCount = 0;
     for (; rowCount < SAMPLE_ROW_COUNT && cursor.readRow(); rowCount++) {
@@ -120,9 +140,20 @@ final class ArrowSource implements RowSource {
                     head.listNames().stream().limit(20).toList()));
       }
     }
-    rows =
-        ArrowMessages.translateErrors(
-            split, () -> new Cursor(columns, split.getStart(), split.getEnd()));
+    int windowBytes =
+        Math.clamp(
+            TOTAL_WINDOW_BYTES / Math.max(1, columns.size()), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    rows.selectColumns(columns, new WindowSize(windowBytes, windowBytes));
+  }
+
+  @Override
+  public boolean isBinary(int column) {
+    return ArrowMessages.translateErrors(split, () -> ArrowColumn.isBinary(fields.get(column)));
+  }
+
+  @Override
+  public boolean isFloat16(int column) {
+    return ArrowMessages.translateErrors(split, () -> ArrowColumn.isFloat16(fields.get(column)));
   }
 
   @Override
@@ -145,88 +176,101 @@ final class ArrowSource implements RowSource {
 
   @Override
   public StaggerException createRowError(String problem) {
+    long earlierRowCount =
+        ArrowMessages.translateErrors(split, messages.selectRange(0, rows.batchStart)::countRows);
     return split.createError(
-        "row index %d, %s".formatted(rows.batchStartRow + rows.rowInBatch, problem));
+        "row index %d, %s".formatted(earlierRowCount + rows.rowInBatch, problem));
   }
 
   /** Decodes the selected columns of the batches that start in a byte range. */
   private final class Cursor {
-    private final ArrowMessages messages = new ArrowMessages(split);
-    private final List<Integer> selection;
-    private final long start;
-    private final long end;
+    private final ArrowMessages range;
     private final ArrowColumn[] columns = new ArrowColumn[fields.size()];
-    private final Map<Long, List<@Nullable Object>> dictionaries = new HashMap<>();
-    private long batchStartRow;
+    private final Map<Long, ArrowDictionary> dictionaries = new HashMap<>();
+    private final List<ArrowMessages.Entry> unreadDictionaries = new ArrayList<>();
+    private List<Integer> selection = List.of();
+    private WindowSize windowSize = WindowSize.WHOLE;
+    private ArrowMessages.@Nullable Entry nextBatch;
+    private @Nullable ArrowBatch currentBatch;
+    private long batchStart;
     private int batchRowCount;
     private int rowInBatch;
     private boolean isExhausted;
 
-    Cursor(List<Integer> selection, long start, long end) {
-      this.selection = selection;
-      this.start = start;
-      this.end = end;
+    Cursor(long start, long end) {
+      range = messages.selectRange(start, end);
+    }
+
+    void selectColumns(List<Integer> selectedColumns, WindowSize size) {
+      selection = selectedColumns;
+      windowSize = size;
+    }
+
+    /** Reads only the headers of the messages up to the next record batch. */
+    boolean hasNextBatch() {
+      while (nextBatch == null && !isExhausted) {
+        ArrowMessages.Entry entry = range.readNext();
+        if (entry == null) {
+          isExhausted = true;
+        } else if (entry.message().headerType() == MessageHeader.DictionaryBatch) {
+          unreadDictionaries.add(entry);
+        } else {
+          ArrowMessages.checkState(
+              entry.message().headerType() == MessageHeader.RecordBatch,
+              "a message is not a record batch");
+          nextBatch = entry;
+        }
+      }
+      return nextBatch != null;
     }
 
     boolean readRow() {
       rowInBatch++;
-      while (!isExhausted && rowInBatch >= batchRowCount) {
-        readMessage();
+      while (rowInBatch >= batchRowCount) {
+        if (currentBatch != null) {
+          currentBatch.verifyBuffers();
+        }
+        if (!hasNextBatch()) {
+          return false;
+        }
+        startBatch(Objects.requireNonNull(nextBatch));
       }
-      return !isExhausted;
+      return true;
     }
 
     @Nullable Object getValue(int column) {
       return columns[column].getValue(rowInBatch);
     }
 
-    private void readMessage() {
-      batchStartRow += batchRowCount;
-      batchRowCount = 0;
+    private void startBatch(ArrowMessages.Entry entry) {
+      unreadDictionaries.forEach(this::readDictionary);
+      unreadDictionaries.clear();
+      var header = (RecordBatch) entry.message().header(new RecordBatch());
+      nextBatch = null;
+      batchStart = entry.start();
       rowInBatch = 0;
-      ArrowMessages.Entry entry = messages.readNext();
-      if (entry == null) {
-        isExhausted = true;
-      } else if (entry.message().headerType() == MessageHeader.DictionaryBatch) {
-        var dictionary = (DictionaryBatch) entry.message().header(new DictionaryBatch());
-        selection.stream()
-            .map(fields::get)
-            .flatMap(field ->
-                field.childrenLength() == 0
-                    ? Stream.of(field)
-                    : Stream.of(field, field.children(0)))
-            .filter(
-                field -> field.dictionary() != null && field.dictionary().id() == dictionary.id())
-            .findFirst()
-            .ifPresent(field -> readDictionary(field, entry, dictionary));
-      } else {
-        ArrowMessages.checkState(
-            entry.message().headerType() == MessageHeader.RecordBatch,
-            "a message is not a record batch");
-        var batch = (RecordBatch) entry.message().header(new RecordBatch());
-        isExhausted = entry.start() >= end;
-        if (entry.start() < start) {
-          batchStartRow += batch.length();
-        } else if (!isExhausted) {
-          readColumns(new ArrowBatch(split, entry, batch), Math.toIntExact(batch.length()));
-        }
-      }
+      currentBatch = new ArrowBatch(split, entry, header, windowSize);
+      readColumns(currentBatch, Math.toIntExact(header.length()));
     }
 
-    private void readDictionary(
-        Field field, ArrowMessages.Entry entry, DictionaryBatch dictionary) {
-      ArrowColumn column =
-          ArrowColumn.readColumn(
-              field,
-              new ArrowBatch(split, entry, dictionary.data()),
-              dictionaries,
-              /* isDictionary= */ true);
-      if (!dictionary.isDelta()) {
-        dictionaries.remove(dictionary.id());
+    private void readDictionary(ArrowMessages.Entry entry) {
+      var header = (DictionaryBatch) entry.message().header(new DictionaryBatch());
+      Optional<Field> user =
+          selection.stream()
+              .map(fields::get)
+              .flatMap(field -> Stream.of(field, ArrowColumn.getElementField(field)))
+              .filter(field -> field.dictionary() != null && field.dictionary().id() == header.id())
+              .findFirst();
+      if (user.isEmpty()) {
+        return;
       }
-      List<@Nullable Object> values =
-          dictionaries.computeIfAbsent(dictionary.id(), _ -> new ArrayList<>());
-      IntStream.range(0, column.length()).forEach(index -> values.add(column.getValue(index)));
+      var batch = new ArrowBatch(split, entry, header.data(), WindowSize.WHOLE);
+      ArrowColumn values =
+          ArrowColumn.readColumn(user.get(), batch, dictionaries, /* isDictionary= */ true);
+      if (!header.isDelta()) {
+        dictionaries.remove(header.id());
+      }
+      dictionaries.computeIfAbsent(header.id(), _ -> new ArrowDictionary()).appendValues(values);
     }
 
     private void readColumns(ArrowBatch batch, int rowCount) {

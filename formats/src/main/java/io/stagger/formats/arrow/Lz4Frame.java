@@ -1,6 +1,9 @@
 package io.stagger.formats.arrow;
 
 import io.airlift.compress.lz4.Lz4Decompressor;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import org.apache.commons.codec.digest.XXHash32;
 
@@ -8,7 +11,7 @@ import org.apache.commons.codec.digest.XXHash32;
  * Decompresses an LZ4 frame with aircompressor, which reads only independent blocks. Arrow links
  * its blocks, and the stream of Commons Compress reads those too slowly.
  */
-final class Lz4Frame {
+final class Lz4Frame extends InputStream {
   private static final int MAGIC = 0x184D2204;
   private static final int INDEPENDENT_BLOCKS = 0x20;
   private static final int BLOCK_CHECKSUM = 0x10;
@@ -19,46 +22,86 @@ final class Lz4Frame {
   /** The largest literal length in a token. Further bytes add to it while they are 255. */
   private static final int MAX_TOKEN_LENGTH = 15;
 
-  private Lz4Frame() {}
+  private final DataInputStream frame;
+  private final int flags;
+  private final int maxBlockBytes;
+  private final XXHash32 contentChecksum = new XXHash32();
 
-  /** Returns the {@code length} bytes of content of the little-endian heap buffer {@code frame}. */
-  static byte[] decompressFrame(ByteBuffer frame, int length) {
-    ArrowMessages.checkState(frame.getInt() == MAGIC, "a buffer is not an LZ4 frame");
-    int flags = frame.get();
-    // The block size and the header's checksum enclose the optional content size.
-    frame.position(frame.position() + 2 + ((flags & CONTENT_SIZE) == 0 ? 0 : Long.BYTES));
-    byte[] content = new byte[length];
-    int position = 0;
-    for (int header = frame.getInt(); header != 0; header = frame.getInt()) {
-      ByteBuffer block = frame.slice(frame.position(), header & Integer.MAX_VALUE);
-      frame.position(frame.position() + block.remaining());
-      if ((flags & BLOCK_CHECKSUM) != 0) {
-        verifyChecksum(block.array(), block.arrayOffset(), block.remaining(), frame.getInt());
-      }
-      if (header < 0) {
-        block.get(0, content, position, block.remaining());
-        position += block.remaining();
-      } else {
-        int start =
-            (flags & INDEPENDENT_BLOCKS) == 0 ? Math.max(0, position - WINDOW_BYTES) : position;
-        ByteBuffer input = prependLiterals(block, content, start, position - start);
-        position =
-            start
-                + new Lz4Decompressor()
-                    .decompress(
-                        input.array(),
-                        input.arrayOffset(),
-                        input.position(),
-                        content,
-                        start,
-                        length - start);
+  /** The current block, after the content that it may refer to. */
+  private final byte[] content;
+
+  private int position;
+  private int limit;
+  private boolean isFinished;
+
+  /** {@code length} is the stated length of the content. */
+  Lz4Frame(InputStream stored, long length) throws IOException {
+    frame = new DataInputStream(stored);
+    ArrowMessages.checkState(readInt() == MAGIC, "a buffer is not an LZ4 frame");
+    flags = frame.readByte();
+    maxBlockBytes = 1 << (8 + 2 * ((frame.readByte() >> 4) & 7));
+    // The header's checksum follows the optional content size.
+    frame.skipNBytes(1 + ((flags & CONTENT_SIZE) == 0 ? 0 : Long.BYTES));
+    content = new byte[(int) Math.min(length, WINDOW_BYTES + maxBlockBytes)];
+  }
+
+  @Override
+  public int read() throws IOException {
+    return hasContent() ? Byte.toUnsignedInt(content[position++]) : -1;
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int maxCount) throws IOException {
+    if (!hasContent()) {
+      return -1;
+    }
+    int count = Math.min(maxCount, limit - position);
+    System.arraycopy(content, position, target, offset, count);
+    position += count;
+    return count;
+  }
+
+  private boolean hasContent() throws IOException {
+    while (position == limit && !isFinished) {
+      int header = readInt();
+      isFinished = header == 0;
+      if (!isFinished) {
+        readBlock(header & Integer.MAX_VALUE, /* isCompressed= */ header > 0);
+      } else if ((flags & CONTENT_CHECKSUM) != 0) {
+        verifyChecksum(contentChecksum);
       }
     }
-    ArrowMessages.checkState(position == length, "an LZ4 frame does not have its stated length");
+    return position < limit;
+  }
+
+  private void readBlock(int byteCount, boolean isCompressed) throws IOException {
+    ArrowMessages.checkState(byteCount <= maxBlockBytes, "an LZ4 block exceeds its stated size");
+    byte[] block = new byte[byteCount];
+    frame.readFully(block);
+    if ((flags & BLOCK_CHECKSUM) != 0) {
+      var checksum = new XXHash32();
+      checksum.update(block);
+      verifyChecksum(checksum);
+    }
+    position = (flags & INDEPENDENT_BLOCKS) == 0 ? Math.min(limit, WINDOW_BYTES) : 0;
+    if (isCompressed) {
+      ByteBuffer input =
+          prependLiterals(ByteBuffer.wrap(block), content, limit - position, position);
+      limit =
+          new Lz4Decompressor()
+              .decompress(input.array(), 0, input.position(), content, 0, content.length);
+    } else {
+      System.arraycopy(content, limit - position, content, 0, position);
+      System.arraycopy(block, 0, content, position, byteCount);
+      limit = position + byteCount;
+    }
     if ((flags & CONTENT_CHECKSUM) != 0) {
-      verifyChecksum(content, 0, length, frame.getInt());
+      contentChecksum.update(content, position, limit - position);
     }
-    return content;
+  }
+
+  private int readInt() throws IOException {
+    return Integer.reverseBytes(frame.readInt());
   }
 
   /**
@@ -83,10 +126,8 @@ final class Lz4Frame {
     return result.put(content, start, length).put(block);
   }
 
-  private static void verifyChecksum(byte[] bytes, int start, int length, int expected) {
-    var checksum = new XXHash32();
-    checksum.update(bytes, start, length);
+  private void verifyChecksum(XXHash32 checksum) throws IOException {
     ArrowMessages.checkState(
-        (int) checksum.getValue() == expected, "an LZ4 frame has a wrong checksum");
+        (int) checksum.getValue() == readInt(), "an LZ4 frame has a wrong checksum");
   }
 }

@@ -11,6 +11,7 @@ import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the columns of a {@link RowShape} to those of a file. */
@@ -125,6 +126,9 @@ public final class EdgeColumns {
 
   private static List<Integer> listDefaultColumns(
       FileHead head, RowShape shape, @Nullable IdType idType, ReadOptions options) {
+    if (hasOnlyLabelsInIndex(head, shape)) {
+      return head.listIndexes(Column.Role.DATA);
+    }
     List<Integer> indexes = head.listIndexes(Column.Role.KEY, Column.Role.DATA);
     // NetworkX ends each edge with its attributes, which are "{}" if it has none.
     if (indexes.size() > shape.getColumnCount()
@@ -178,6 +182,21 @@ public final class EdgeColumns {
                   options.formatOption("columns", head.formatSelection(indexes))));
     }
     return indexes;
+  }
+
+  /**
+   * Returns whether a declared index, such as {@code edge_id}, is beside all columns of an edge.
+   */
+  private static boolean hasOnlyLabelsInIndex(FileHead head, RowShape shape) {
+    List<Integer> keys = head.listIndexes(Column.Role.KEY);
+    List<Integer> data = head.listIndexes(Column.Role.DATA);
+    return head.delimiter() == null
+        && !keys.isEmpty()
+        && shape.getIdCount() == 2
+        && data.size() == shape.getColumnCount()
+        && ColumnOrder.namesIds(head, shape, data)
+        && Stream.of(ColumnNames.SOURCE, ColumnNames.TARGET, ColumnNames.VALUE)
+            .allMatch(names -> ColumnOrder.findColumn(head, keys, names) < 0);
   }
 
   private static String formatAdvice(

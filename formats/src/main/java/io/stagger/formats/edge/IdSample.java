@@ -26,6 +26,7 @@ public final class IdSample {
   private static final Pattern INTEGRAL_FLOAT = Pattern.compile("-?\\d+\\.0");
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;| \\x02]+");
   private static final Pattern DIGITS = Pattern.compile("\\d+");
+  private static final Pattern MARK = Pattern.compile("[\\p{Punct}&&[^-_]]");
 
   private IdSample() {}
 
@@ -44,7 +45,10 @@ public final class IdSample {
       Set<String> otherIds = Set.copyOf(ids.get(columns.length - 1 - idIndex));
       List<String> literals = findLiterals(fields, otherIds);
       List<String> lists =
-          findLists(idIndex == 1 ? splitTargets(fields, options) : fields, otherIds);
+          findLists(
+              idIndex == 1 ? splitTargets(fields, options) : fields,
+              otherIds,
+              /* areTargets= */ idIndex == 1);
       if (2 * floats.size() > fields.size()) {
         if (!otherIds.stream().allMatch(StringIdRules.INTEGER.asMatchPredicate())) {
           throw head.createError(describeLiterals(column, floats.getFirst()));
@@ -100,25 +104,36 @@ public final class IdSample {
   }
 
   /**
-   * A field is a list if one of its elements is among {@code otherIds}, or if all differ from one
-   * only in their numbers: the first rows of a large graph rarely link to each other.
+   * A field is a list if one of its elements is among {@code otherIds}, or if all are of their
+   * kind: the first rows of a large graph rarely link to each other.
    */
-  private static List<String> findLists(List<String> fields, Set<String> otherIds) {
+  private static List<String> findLists(
+      List<String> fields, Set<String> otherIds, boolean areTargets) {
     boolean mayHoldLists = otherIds.stream().noneMatch(LIST_SEPARATOR.asPredicate());
     Set<String> otherForms = listForms(otherIds);
+    Set<String> otherMarks =
+        otherIds.stream().map(IdSample::findFirstMark).collect(Collectors.toSet());
     return fields.stream()
         .filter(field -> {
           List<String> elements = List.of(LIST_SEPARATOR.split(field.strip()));
+          List<String> marks = elements.stream().map(IdSample::findFirstMark).toList();
+          // Plain words with spaces between them are more often a name than a list.
+          boolean mayBeName = marks.contains("") && field.strip().contains(" ");
           return field.indexOf(2) >= 0
               || (mayHoldLists
                   && !elements.isEmpty()
                   && !elements.getFirst().equals(field.strip())
                   && (elements.stream().anyMatch(otherIds::contains)
-                      || elements.stream()
-                          .map(IdSample::maskNumbers)
-                          .allMatch(otherForms::contains)));
+                      || elements.stream().map(IdSample::maskNumbers).allMatch(otherForms::contains)
+                      || (areTargets && otherMarks.containsAll(marks) && !mayBeName)));
         })
         .toList();
+  }
+
+  /** Returns the first punctuation, such as a host's {@code .} or a URL's {@code :}, or "". */
+  private static String findFirstMark(String id) {
+    Matcher mark = MARK.matcher(id);
+    return mark.find() ? mark.group() : "";
   }
 
   private static Set<String> listForms(Set<String> ids) {

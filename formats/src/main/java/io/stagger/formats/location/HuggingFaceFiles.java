@@ -22,6 +22,8 @@ import java.util.stream.Collectors;
 /** Separates the shards of a Hugging Face dataset from the other files in its directory. */
 final class HuggingFaceFiles {
   private static final String STATE_NAME = "state.json";
+  private static final Set<String> DESCRIPTION_NAMES =
+      Set.of("dataset_info.json", "dataset_infos.json", "dataset_dict.json");
 
   /** The result of a transformation such as {@code map}. Group 1 is its fingerprint. */
   private static final Pattern CACHE_NAME =
@@ -29,8 +31,11 @@ final class HuggingFaceFiles {
 
   private HuggingFaceFiles() {}
 
-  /** Returns {@code files} without each dataset's state, and the caches that it does not list. */
-  static List<InputFile> selectShards(List<InputFile> files) throws IOException {
+  /**
+   * Returns {@code files} below {@code root} without metadata, and without caches that no state
+   * lists.
+   */
+  static List<InputFile> selectShards(String root, List<InputFile> files) throws IOException {
     Map<String, List<String>> arrowNamesByDirectory =
         files.stream()
             .map(InputFile::name)
@@ -41,6 +46,11 @@ final class HuggingFaceFiles {
     Set<String> skippedNames = new HashSet<>();
     for (InputFile file : files) {
       String directory = getDirectory(file.name());
+      if (DESCRIPTION_NAMES.contains(file.name().substring(directory.length()))
+          && !file.name().equals(root)
+          && isOneObject(file)) {
+        skippedNames.add(file.name());
+      }
       if (file.name().equals(directory + STATE_NAME)
           && arrowNamesByDirectory.containsKey(directory)) {
         readShardNames(file)
@@ -83,6 +93,17 @@ final class HuggingFaceFiles {
     return Optional.of(CACHE_NAME.matcher(name))
         .filter(Matcher::matches)
         .map(matcher -> matcher.group(1));
+  }
+
+  /** Returns false for JSON Lines with several rows, and for other formats. */
+  private static boolean isOneObject(InputFile file) throws IOException {
+    try (ByteSource source = file.opener().open();
+        JsonParser parser = new JsonFactory().createParser(new SourceInputStream(source))) {
+      return parser.nextToken() == JsonToken.START_OBJECT
+          && parser.skipChildren().nextToken() == null;
+    } catch (JsonProcessingException _) {
+      return false;
+    }
   }
 
   /** Returns the locations in {@code _data_files}, or nothing if the file has other content. */

@@ -62,7 +62,7 @@ public final class LocationListing {
         store.listFiles(root, new NameFilter(glob, onHiddenPath, onDirectory)).stream()
             .sorted(Comparator.comparing(InputFile::name))
             .toList();
-    found = HuggingFaceFiles.selectShards(found);
+    found = HuggingFaceFiles.selectShards(root, found);
     new UnfinishedWrites(store, root, found).checkHiddenPaths(hiddenPaths);
     for (Path path : hiddenPaths) {
       if (NameFilter.isManifest(path)) {

@@ -3,6 +3,7 @@ package io.stagger.formats.npy;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.Column;
 import io.stagger.formats.FileHead;
+import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.row.RowSource;
@@ -33,11 +34,18 @@ final class NpyEdgeSource implements RowSource {
   private long bufferStartRow;
   private int bufferRowCount;
 
-  NpyEdgeSource(OpenSplit split, RowShape rowShape) {
+  NpyEdgeSource(OpenSplit split, RowShape rowShape, ReadOptions options) {
+    if (!options.columnNames().isEmpty()) {
+      throw split.createError(
+          "%s applies only to text; select the columns of an array with %s"
+              .formatted(
+                  options.formatOption("column-names", "NAMES"),
+                  options.formatOption("columns", "INDEXES")));
+    }
     this.split = split;
     array = NpyHeader.read(split);
     long[] shape = array.shape().length == 1 ? new long[] {array.shape()[0], 1} : array.shape();
-    boolean isTransposed = isTransposed(shape, rowShape);
+    boolean isTransposed = isTransposed(shape, rowShape, !options.columns().isEmpty());
     rowCount = shape[isTransposed ? 1 : 0];
     columnCount = (int) shape[isTransposed ? 0 : 1];
     isColumnMajor = columnCount > 1 && isTransposed != array.isFortranOrder();
@@ -73,12 +81,12 @@ final class NpyEdgeSource implements RowSource {
   }
 
   /** Only an array of edges has two orientations, and only the shape tells which applies. */
-  private boolean isTransposed(long[] shape, RowShape rowShape) {
+  private boolean isTransposed(long[] shape, RowShape rowShape, boolean selectsColumns) {
     int width = rowShape.getColumnCount();
     boolean holdsEdges = rowShape.getIdCount() == 2;
     if (shape.length == 2
         && holdsEdges
-        && shape[0] == width
+        && (shape[0] == width || (shape[0] == MAX_COLUMN_COUNT && selectsColumns))
         && shape[1] > 1
         && shape[1] <= MAX_COLUMN_COUNT
         && array.shape().length == 2) {

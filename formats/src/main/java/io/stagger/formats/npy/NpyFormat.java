@@ -39,7 +39,7 @@ public final class NpyFormat extends BinaryFormat implements EdgeFormat {
 
   @Override
   public FileHead readEdgeHead(OpenSplit file, RowShape shape, ReadOptions options) {
-    return new NpyEdgeSource(file, shape).getHead();
+    return new NpyEdgeSource(file, shape, options).getHead();
   }
 
   @Override
@@ -52,7 +52,8 @@ public final class NpyFormat extends BinaryFormat implements EdgeFormat {
   @Override
   public EdgeReader createEdgeReader(
       OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
-    return new RowEdgeReader(split, new NpyEdgeSource(split, shape), shape, idType, options);
+    return new RowEdgeReader(
+        split, new NpyEdgeSource(split, shape, options), shape, idType, options);
   }
 
   @Override

@@ -17,13 +17,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the ids of one column, and applies the {@link StringIdRules} to strings. */
 final class ParquetIdColumn {
   private static final int SAMPLE_ROW_COUNT = 1024;
-  private static final Pattern BINARY_CHARACTER = Pattern.compile("[\\p{Cc}\\uFFFD]");
 
   private final ParquetTable table;
   private final ParquetColumn column;
@@ -54,7 +52,7 @@ final class ParquetIdColumn {
     // Some writers annotate no string, so only the content tells text from binary hashes.
     boolean isBinary =
         column.getLeaf().getTypeName().equals("BYTE_ARRAY")
-            && sample.stream().anyMatch(BINARY_CHARACTER.asPredicate());
+            && StringIdRules.containsBinaryId(sample);
     boolean isVerbatim = isBinary || table.isResultTable();
     trimsIds = isVerbatim ? Boolean.FALSE : options.trimsIds();
     boolean checksIds = options.checksTextIds() && !isVerbatim;

@@ -12,6 +12,7 @@ import io.stagger.formats.edge.IdSample;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.edge.TargetList;
 import io.stagger.formats.file.OpenSplit;
+import io.stagger.formats.text.Numbers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -125,7 +126,10 @@ public final class RowEdgeReader implements EdgeReader {
 
   private double readValue(int column) {
     Object value = source.getValue(column);
-    double number = RowValues.convertToDouble(value);
+    double number =
+        value instanceof byte[] text && source.mayQuoteNumbers()
+            ? Numbers.parseDouble(text, 0, text.length)
+            : RowValues.convertToDouble(value);
     if (!shape.isValidValue(number)) {
       throw RowValues.createValueError(source.getHead(), column, value, shape.describeValidValue());
     }

@@ -19,10 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the values of one column to ids, and applies the {@link StringIdRules} to strings. */
 final class RowIdColumn {
+  private static final int FLOAT16_PRECISION = 11;
+
   private final RowSource source;
   private final int column;
   private final IdType idType;
   private final ReadOptions options;
+  private final @Nullable Boolean trimsIds;
+  private final int floatPrecision;
   private final List<String> sampleIds;
   private final @Nullable StringIdRules rules;
 
@@ -31,7 +35,13 @@ final class RowIdColumn {
     this.column = column;
     this.idType = idType;
     this.options = options;
-    boolean checksIds = idType == IdType.STRING && options.checksTextIds();
+    boolean isVerbatim =
+        idType == IdType.STRING
+            && source.isBinary(column)
+            && StringIdRules.containsBinaryId(readSample(source, column));
+    trimsIds = isVerbatim ? Boolean.FALSE : options.trimsIds();
+    floatPrecision = source.isFloat16(column) ? FLOAT16_PRECISION : Float.PRECISION;
+    boolean checksIds = idType == IdType.STRING && options.checksTextIds() && !isVerbatim;
     sampleIds = checksIds ? readSample(source, column) : List.of();
     rules = checksIds ? new StringIdRules(sampleIds, options) : null;
   }
@@ -90,7 +100,7 @@ final class RowIdColumn {
       case Number number
           when number.doubleValue() == Math.rint(number.doubleValue())
               && Math.getExponent(number.doubleValue())
-                  < (number instanceof Float ? Float.PRECISION : Double.PRECISION) ->
+                  < (number instanceof Float ? floatPrecision : Double.PRECISION) ->
           BigInteger.valueOf(number.longValue());
       case null, default ->
           throw createValueError(
@@ -126,7 +136,6 @@ final class RowIdColumn {
     while (start < end && (bytes[end - 1] == ' ' || bytes[end - 1] == '\t')) {
       end--;
     }
-    Boolean trimsIds = options.trimsIds();
     if (end - start == bytes.length || Boolean.FALSE.equals(trimsIds)) {
       return bytes;
     }

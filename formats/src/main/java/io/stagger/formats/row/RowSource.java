@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cursor over the rows of a split.
  *
- * <p>A value is null, a {@code Long}, a {@code BigInteger}, a {@code Float}, a {@code Double}, a
- * string as {@code byte[]}, a {@code List} of such values, or {@link #UNSUPPORTED_VALUE}. A list
- * without nulls may be a {@code float[]}.
+ * <p>A value is null, a {@code Boolean}, a {@code Long}, a {@code BigInteger}, a {@code Float}, a
+ * {@code Double}, a string as {@code byte[]}, a {@code List} of such values, or {@link
+ * #UNSUPPORTED_VALUE}. A list without nulls may be a {@code float[]}.
  */
 public interface RowSource {
   Object UNSUPPORTED_VALUE = "of an unsupported type";
@@ -24,6 +24,21 @@ public interface RowSource {
 
   /** Returns whether a row with an empty list of targets makes its source a vertex. */
   default boolean declaresSources() {
+    return false;
+  }
+
+  /** Returns whether the strings of {@code column} are declared as bytes, and not as text. */
+  default boolean isBinary(int column) {
+    return false;
+  }
+
+  /** Returns whether each {@code Float} of {@code column} is stored as a float16. */
+  default boolean isFloat16(int column) {
+    return false;
+  }
+
+  /** Returns whether a weight may be a string, as in a format without declared types. */
+  default boolean mayQuoteNumbers() {
     return false;
   }
 

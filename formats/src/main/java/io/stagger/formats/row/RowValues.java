@@ -54,7 +54,7 @@ public final class RowValues {
   private static Column.Kind classifyValue(@Nullable Object value) {
     return switch (value) {
       case null -> Column.Kind.EMPTY;
-      case Long _ -> Column.Kind.INTEGER;
+      case Long _, Boolean _ -> Column.Kind.INTEGER;
       case BigInteger integer -> fitsIn64Bits(integer) ? Column.Kind.INTEGER : Column.Kind.DIGITS;
       case Number _ -> Column.Kind.REAL;
       case byte[] _ -> Column.Kind.TEXT;
@@ -77,8 +77,11 @@ public final class RowValues {
         : Long.valueOf(bits);
   }
 
-  /** Returns NaN unless {@code value} is a number. */
+  /** Returns NaN unless {@code value} is a number or a boolean. */
   static double convertToDouble(@Nullable Object value) {
+    if (value instanceof Boolean flag) {
+      return flag ? 1 : 0;
+    }
     return value instanceof Number number ? number.doubleValue() : Double.NaN;
   }
 

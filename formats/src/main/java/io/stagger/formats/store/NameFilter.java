@@ -34,10 +34,13 @@ public final class NameFilter {
               + "|\\.(_|#|~lock|git|hg|svn|dvc|nfs|trash|stagger|pig_).*"
               + "|\\.(DS_Store|directory|keep|ipynb_checkpoints|Rhistory|RData|Rproj\\.user|idea|vscode|v?env|cache|snapshots?|zfs)");
 
-  /** The files that describe a published data set. A directory with such a name is listed. */
+  /**
+   * The files that describe a published data set, such as KONECT's {@code README.NAME}. A directory
+   * with such a name is listed, and so is a file with the suffix of a data format.
+   */
   private static final Pattern DOCUMENTATION_NAME =
       Pattern.compile(
-          "README(\\.\\w+)?|(?i:readme(\\.(md|rst|txt))?)|LICEN[CS]E(\\.(md|txt))?|dataset_(infos?|dict)\\.json");
+          "README(\\.(?!([ct]sv|json|jsonl|ndjson|parquet|arrow|feather|npy|gz|zst|bz2)$)\\w+)?|(?i:readme(\\.(md|rst|txt))?)|LICEN[CS]E(\\.(md|txt))?");
 
   /** The name of a file while rsync or Flink writes it. Group 1 is its final name. */
   private static final Pattern TEMPORARY_NAME =

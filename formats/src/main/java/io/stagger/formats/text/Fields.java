@@ -2,7 +2,6 @@ package io.stagger.formats.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.Quoting;
 import io.stagger.formats.RowText;
@@ -12,7 +11,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -416,19 +414,6 @@ final class Fields implements RowText {
 
   /** Returns the field's value, or NaN if it is no decimal number. */
   double parseDouble(int field) {
-    int last = getLength(field) == 0 ? 0 : bytes[ends[field] - 1];
-    // Java's syntax also allows a suffix, which would make a number of the id "12f".
-    if ((last < '0' || last > '9') && last != '.') {
-      return switch (getText(field).toLowerCase(Locale.ROOT)) {
-        case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
-        case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
-        default -> Double.NaN;
-      };
-    }
-    try {
-      return JavaDoubleParser.parseDouble(bytes, starts[field], getLength(field));
-    } catch (NumberFormatException e) {
-      return Double.NaN;
-    }
+    return Numbers.parseDouble(bytes, starts[field], getLength(field));
   }
 }

@@ -88,6 +88,11 @@ final class JsonLinesSource implements RowSource {
   }
 
   @Override
+  public boolean mayQuoteNumbers() {
+    return true;
+  }
+
+  @Override
   public void selectColumns(List<Integer> columns) {
     selectedNames = columns.stream().map(names::get).collect(Collectors.toSet());
     lines.declareSequentialRange();
@@ -145,8 +150,7 @@ final class JsonLinesSource implements RowSource {
   private static @Nullable Object readValue(JsonParser parser) throws IOException {
     return switch (parser.currentToken()) {
       case VALUE_NULL -> null;
-      case VALUE_TRUE -> 1L;
-      case VALUE_FALSE -> 0L;
+      case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
       case VALUE_NUMBER_INT ->
           parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
               ? parser.getBigIntegerValue()

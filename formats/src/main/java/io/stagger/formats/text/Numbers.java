@@ -1,5 +1,8 @@
 package io.stagger.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.stagger.formats.Column;
 import io.stagger.formats.Delimiter;
 import io.stagger.formats.Quoting;
@@ -108,5 +111,23 @@ public final class Numbers {
             isInRange
                 && (value.scale() >= 0 || text.matches("\\d(\\.\\d)?e\\+0\\d"))
                 && value.compareTo(new BigDecimal(id)) == 0);
+  }
+
+  /** Returns the value of a decimal number, or NaN for other text. */
+  public static double parseDouble(byte[] bytes, int start, int length) {
+    int last = length == 0 ? 0 : bytes[start + length - 1];
+    // Java's syntax also allows a suffix, which would make a number of the id "12f".
+    if ((last < '0' || last > '9') && last != '.') {
+      return switch (new String(bytes, start, length, UTF_8).toLowerCase(Locale.ROOT)) {
+        case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+        case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+        default -> Double.NaN;
+      };
+    }
+    try {
+      return JavaDoubleParser.parseDouble(bytes, start, length);
+    } catch (NumberFormatException e) {
+      return Double.NaN;
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.stagger.formats.text;
 
+import io.stagger.formats.Quoting;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.StringIdRules;
 import io.stagger.formats.file.OpenSplit;
@@ -13,12 +14,19 @@ final class UnsupportedText {
       "the LGL format, which is not supported; write one edge a line, as igraph's write_ncol does";
 
   private static final Pattern LGL_SOURCE = Pattern.compile("# \\S+");
+  private static final Pattern OPEN_ARRAY = Pattern.compile("\"\\[[-+\\d.e ]++$");
 
   private UnsupportedText() {}
 
   /** {@code lines} are the first ones of {@code file} that are neither blank nor comments. */
   static void checkFormat(
       OpenSplit file, List<String> lines, boolean holdsPoints, ReadOptions options) {
+    if (holdsPoints
+        && options.quoting() != Quoting.NONE
+        && lines.stream().anyMatch(OPEN_ARRAY.asPredicate())) {
+      throw file.createError(
+          "an array in quotes spans lines, as pandas writes those of NumPy, which is not supported; convert each array with tolist(), or write Parquet");
+    }
     if (lines.isEmpty() || !options.columns().isEmpty()) {
       return;
     }

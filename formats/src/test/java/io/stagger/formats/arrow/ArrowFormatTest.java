@@ -4,18 +4,24 @@ import static io.stagger.formats.TestFiles.createFile;
 import static io.stagger.formats.TestFiles.readEdges;
 import static io.stagger.formats.TestFiles.readPoints;
 import static io.stagger.formats.TestFiles.readResource;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stagger.api.StaggerException;
+import io.stagger.formats.IdType;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.edge.EdgeBatch;
+import io.stagger.formats.edge.EdgeReader;
 import io.stagger.formats.edge.RowShape;
+import io.stagger.formats.file.FileSplit;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.point.PointReader;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +67,93 @@ class ArrowFormatTest {
             IntStream.range(0, 30_000).mapToObj(row -> row % 97 + "|" + row / 1000).toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"long-vectors-lz4.feather", "long-vectors-zstd.feather"})
+  void readsABufferThatExceedsAWindow(String name) throws IOException {
+    InputFile file = createFile(name, readResource(name));
+    float[] row = new float[3000];
+
+    try (PointReader reader = PointReader.open(FileSplit.of(file), ReadOptions.DEFAULT)) {
+      for (int index = 0; index < 400; index++) {
+        assertThat(reader.readRows(row, 1)).isOne();
+        assertThat(new float[] {row[0], row[2998], row[2999]})
+            .containsExactly(index, index, index + 1);
+      }
+      assertThat(reader.readRows(row, 1)).isZero();
+    }
+  }
+
+  @Test
+  void aSplitWithoutABatchReadsNoBuffer() throws IOException {
+    byte[] content = readResource("long-vectors-lz4.feather");
+    ReadOptions options =
+        ReadOptions.DEFAULT.withSchema(
+            PointReader.resolveSchema(List.of(createFile("input", content)), ReadOptions.DEFAULT));
+    List<Integer> readLengths = new ArrayList<>();
+    var split =
+        new FileSplit(recordReads(content, readLengths), content.length / 2, content.length);
+
+    try (PointReader reader = PointReader.open(split, options)) {
+      assertThat(reader.readRows(new float[3000], 1)).isZero();
+    }
+
+    assertThat(readLengths.stream().mapToInt(length -> length).sum())
+        .isLessThan(content.length / 10);
+  }
+
+  @Test
+  void aSplitSkipsEarlierBatchesByTheFooter() throws IOException {
+    byte[] content = readResource("many-batches.feather");
+    List<Integer> readLengths = new ArrayList<>();
+    var split =
+        new FileSplit(recordReads(content, readLengths), content.length * 3L / 4, content.length);
+
+    try (EdgeReader reader =
+        EdgeReader.open(split, RowShape.EDGE, IdType.INTEGER, ReadOptions.DEFAULT)) {
+      assertThatThrownBy(() -> reader.read(new EdgeBatch())).hasMessageContaining("row index 79");
+    }
+    try (EdgeReader reader =
+        EdgeReader.open(
+            split, RowShape.EDGE, IdType.INTEGER, ReadOptions.parse(Map.of("max-bad-rows", "1")))) {
+      readLengths.clear();
+      assertThat(reader.read(new EdgeBatch())).isTrue();
+      assertThat(readLengths).hasSizeLessThan(40);
+    }
+  }
+
+  @Test
+  void binaryIdsAreReadVerbatim() throws IOException {
+    InputFile file = createFile("input", readResource("id-types.feather"));
+    List<String> rows = readEdges(file, RowShape.EDGE, Map.of("columns", "hash,uuid"), 700);
+
+    assertThat(rows).hasSize(3).allMatch(row -> row.startsWith(" "));
+    assertThat(rows.getLast()).endsWith("\2|00000000-0000-0000-0000-000000000002");
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("columns", "fixed,uuid", "trim", "true"), 700))
+        .isEqualTo(rows);
+  }
+
+  @Test
+  void aFloat16ThatMayBeRoundedIsNoId() throws IOException {
+    InputFile file = createFile("input", readResource("id-types.feather"));
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of("columns", "n,half"), 700))
+        .hasMessageContainingAll("row index 2", "rounded");
+  }
+
+  private static InputFile recordReads(byte[] content, List<Integer> readLengths) {
+    InputFile file = createFile("input", content);
+    return new InputFile(
+        file.name(),
+        file.size(),
+        0,
+        () ->
+            (position, target) -> {
+              int start = target.position();
+              file.opener().open().read(position, target);
+              readLengths.add(target.position() - start);
+            });
+  }
+
   @Test
   void verifiesTheChecksumsOfLz4() throws IOException {
     byte[] content = "abc".repeat(20).getBytes(UTF_8);
@@ -73,12 +166,11 @@ class ArrowFormatTest {
       output.write(content);
     }
     byte[] frame = bytes.toByteArray();
-    assertThat(
-            Lz4Frame.decompressFrame(ByteBuffer.wrap(frame).order(LITTLE_ENDIAN), content.length))
+    assertThat(new Lz4Frame(new ByteArrayInputStream(frame), content.length).readAllBytes())
         .isEqualTo(content);
     frame[12] ^= 1;
-    assertThatThrownBy(() ->
-            Lz4Frame.decompressFrame(ByteBuffer.wrap(frame).order(LITTLE_ENDIAN), content.length))
+    assertThatThrownBy(
+            () -> new Lz4Frame(new ByteArrayInputStream(frame), content.length).readAllBytes())
         .hasMessageContaining("checksum");
   }
 

@@ -26,10 +26,22 @@ class DocumentationFilesTest {
     }
     Files.writeString(
         directory.resolve("a/state.json"), "{\"_data_files\": [{\"filename\": \"data.arrow\"}]}");
+    Files.writeString(directory.resolve("a/dataset_info.json"), "{\n  \"citation\": \"\"\n}");
     FileAccess files = FileAccess.createUnrestricted();
     assertThat(files.listFiles(directory.toString()))
         .map(file -> directory.relativize(Path.of(file.name())).toString())
         .isEqualTo(data);
     assertThat(files.listFiles(directory + "/README.md")).hasSize(1);
+  }
+
+  @Test
+  void readsDataWithTheNameOfDocumentation() throws IOException {
+    for (String name : List.of("README.csv", "README.parquet", "README.toy", "dataset_dict.json")) {
+      Files.writeString(directory.resolve(name), "{\"a\": 1, \"b\": 2}\n{\"a\": 2, \"b\": 3}\n");
+    }
+
+    assertThat(FileAccess.createUnrestricted().listFiles(directory.toString()))
+        .map(file -> directory.relativize(Path.of(file.name())).toString())
+        .containsExactly("README.csv", "README.parquet", "dataset_dict.json");
   }
 }

@@ -96,6 +96,27 @@ class BinaryFormatsTest {
         .hasMessageContaining("in each row or in each column");
   }
 
+  @Test
+  void aShardWithThreeRowsIsAmbiguousIfColumnsAreSelected() {
+    Map<String, String> options = Map.of("columns", "1,2");
+    for (byte[] shard : List.of(encodeIds(3, 2, new long[6]), encodeIds(3, 3, new long[9]))) {
+      assertThatThrownBy(() -> readEdges(createFile("e.npy", shard), RowShape.EDGE, options, 20))
+          .hasMessageContaining("in each row or in each column");
+    }
+    assertThat(
+            readEdges(
+                createFile("e.npy", encodeIds(3, 2, new long[6])), RowShape.EDGE, Map.of(), 20))
+        .hasSize(3);
+  }
+
+  @Test
+  void anArrayTakesNoColumnNames() {
+    InputFile file = createFile("e.npy", encodeIds(4, 2, new long[8]));
+
+    assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of("column-names", "dst,src"), 20))
+        .hasMessageContainingAll("--column-names", "--columns");
+  }
+
   private static byte[] encodeIds(int rowCount, int columnCount, long... ids) {
     ByteBuffer array =
         ByteBuffer.allocate(NpyHeader.ENCODED_BYTES + ids.length * Long.BYTES)
