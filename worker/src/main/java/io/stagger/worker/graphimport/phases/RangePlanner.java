@@ -53,6 +53,11 @@ final class RangePlanner {
 
   private static final int SAMPLES_PER_RANGE = 32;
 
+  /**
+   * One worker holds several copies of all samples. Fewer samples only make the ranges less even.
+   */
+  private static final int MEMORY_PER_SAMPLE_BYTE = 16;
+
   /** Above the sampling error of the largest among thousands of equal ranges. */
   private static final double MAX_UNIFORM_IMBALANCE = 2.5;
 
@@ -120,6 +125,7 @@ final class RangePlanner {
         settings.textIds(),
         1 + (int) (inputShare * totalCount),
         Math.min(rangeBytes, settings.taskMemoryBytes()) / SAMPLES_PER_RANGE,
+        (long) (inputShare * (double) settings.workerMemoryBytes() / MEMORY_PER_SAMPLE_BYTE),
         split);
   }
 

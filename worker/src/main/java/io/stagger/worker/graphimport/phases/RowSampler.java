@@ -17,6 +17,7 @@ final class RowSampler {
   private final boolean textIds;
   private final int minCount;
   private final long maxStrideBytes;
+  private final long maxTextBytes;
   private final SplittableRandom random;
   private IdPool pool;
   private LongArrayList ids = new LongArrayList();
@@ -29,12 +30,14 @@ final class RowSampler {
   private long sampleOffset;
 
   /**
-   * The stride doubles up to {@code maxStrideBytes} while at least {@code minCount} rows remain.
+   * The stride doubles up to {@code maxStrideBytes} while at least {@code minCount} rows remain. It
+   * doubles further whenever the sampled ids exceed {@code maxTextBytes}.
    */
-  RowSampler(boolean textIds, int minCount, long maxStrideBytes, long seed) {
+  RowSampler(boolean textIds, int minCount, long maxStrideBytes, long maxTextBytes, long seed) {
     this.textIds = textIds;
     this.minCount = minCount;
     this.maxStrideBytes = maxStrideBytes;
+    this.maxTextBytes = maxTextBytes;
     random = new SplittableRandom(seed);
     pool = IdPool.create(textIds);
   }
@@ -54,7 +57,8 @@ final class RowSampler {
       strideOffset += strideBytes;
       boolean isFull =
           ids.size() >= 4 * minCount || sampledTextBytes > 2L * minCount * TEXT_BYTES_PER_SAMPLE;
-      if (isFull && ids.size() % 4 == 0 && 2 * strideBytes <= maxStrideBytes) {
+      if (ids.size() % 4 == 0
+          && ((isFull && 2 * strideBytes <= maxStrideBytes) || sampledTextBytes > maxTextBytes)) {
         doubleStride();
       }
       sampleOffset = strideOffset + random.nextLong(strideBytes);
