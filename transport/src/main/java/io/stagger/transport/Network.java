@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  */
 public interface Network {
   /** Nodes of different versions refuse each other, here and in Raft. */
-  int PROTOCOL_VERSION = 4;
+  int PROTOCOL_VERSION = 5;
 
   /** The limit on the header and the payload of one message together. */
   int MAX_MESSAGE_BYTES = 64 << 20;

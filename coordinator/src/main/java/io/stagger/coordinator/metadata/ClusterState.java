@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that the coordinators replicate. Only this package changes it. */
 public final class ClusterState {
-  /** The version of the formats of log entries and snapshots. */
-  public static final int FORMAT_VERSION = 1;
+  /**
+   * The format of new log entries and snapshots. Version 1 has the same encoding, but some releases
+   * that read it ignore {@link #METADATA_VERSION}, and would apply an entry by their own rules.
+   */
+  public static final int FORMAT_VERSION = 2;
 
   /** The version of the transitions that new log entries select. Earlier releases wrote less. */
   public static final int METADATA_VERSION = 2;
@@ -52,9 +55,9 @@ public final class ClusterState {
   }
 
   static void checkFormatVersion(int formatVersion) {
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new IllegalStateException(
-          "metadata has format version %d, but this release reads version %d"
+          "metadata has format version %d, but this release reads versions 1 to %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
   }

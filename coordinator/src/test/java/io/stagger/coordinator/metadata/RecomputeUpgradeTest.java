@@ -1,11 +1,13 @@
 package io.stagger.coordinator.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.RecordRestore;
+import io.stagger.coordinator.proto.Snapshot;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.DatasetKind;
@@ -75,6 +77,20 @@ class RecomputeUpgradeTest {
 
     assertThat(getJob(restoredId).getIsResultRead()).isTrue();
     assertThat(getJob(laterId).getIsResultRead()).isFalse();
+  }
+
+  /** The releases before metadata version 1 check only the format version, which must be 1. */
+  @Test
+  void readsFormatVersion1AndWritesAHigherOne() {
+    var state = ClusterState.fromSnapshot(Snapshot.newBuilder().setFormatVersion(1).build());
+    LogEntry.Builder entry = LogEntry.newBuilder().setUpgradeMetadata(true);
+    new EntryApplier(state).applyEntry(entry.setFormatVersion(1).build());
+
+    int writtenVersion = state.toSnapshot().getFormatVersion();
+    assertThat(writtenVersion).isGreaterThan(1);
+    assertThatThrownBy(() ->
+            new EntryApplier(state).applyEntry(entry.setFormatVersion(writtenVersion + 1).build()))
+        .hasMessageContaining("format version " + (writtenVersion + 1));
   }
 
   private void upgradeTo(int version) {
