@@ -13,6 +13,7 @@ import io.stagger.api.result.ResultValues;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Weakly connected components. The label of a component is its least vertex id, or its least global
@@ -35,7 +36,7 @@ public final class ConnectedComponents implements LargeGraphAlgorithm {
       throw StaggerException.invalidInput(
           "wcc follows edges in both directions: import the graph with the option undirected");
     }
-    return new Job();
+    return new Job(graph.textIds());
   }
 
   /**
@@ -54,7 +55,7 @@ public final class ConnectedComponents implements LargeGraphAlgorithm {
     return decodeLabel(left) <= decodeLabel(right) ? left : right;
   }
 
-  private static final class Job implements LargeGraphJob {
+  private record Job(boolean hasTextIds) implements LargeGraphJob {
     @Override
     public String getResultName() {
       return "components";
@@ -62,7 +63,11 @@ public final class ConnectedComponents implements LargeGraphAlgorithm {
 
     @Override
     public VertexProgram createProgram(GraphUnit unit, Map<String, double[]> vertexValues) {
-      return new Program(unit.readIds(), unit.getFirstVertex());
+      long[] labels =
+          !hasTextIds && unit.readIds() instanceof VertexIds.Numeric ids && !ids.isUnsigned()
+              ? ids.values()
+              : null;
+      return new Program(labels, unit.getFirstVertex());
     }
 
     @Override
@@ -105,13 +110,12 @@ public final class ConnectedComponents implements LargeGraphAlgorithm {
     }
   }
 
-  private record Program(VertexIds ids, long firstVertex) implements VertexProgram {
+  /** Without {@code labels}, each vertex starts with its global index. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Program(long @Nullable [] labels, long firstVertex) implements VertexProgram {
     @Override
     public double getInitialValue(int vertex) {
-      return encodeLabel(
-          ids instanceof VertexIds.Numeric numeric && !numeric.isUnsigned()
-              ? numeric.values()[vertex]
-              : firstVertex + vertex);
+      return encodeLabel(labels == null ? firstVertex + vertex : labels[vertex]);
     }
 
     @Override

@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /** Validates and rescales the edge weights of the built-in jobs. */
 final class EdgeWeights {
-  /** Within these bounds, weights and the inverses of their sums are normal even as float32. */
+  /** If a source's greatest weight is within these bounds, the inverse of its sum is normal. */
   private static final double MIN_UNSCALED_WEIGHT = 0x1p-64;
 
   private static final double MAX_UNSCALED_WEIGHT = 0x1p64;
@@ -14,8 +14,8 @@ final class EdgeWeights {
   private EdgeWeights() {}
 
   /**
-   * Returns {@code weights} itself if each is 0 or within the bounds. Otherwise returns a copy in
-   * which a power of two has moved each source's greatest weight into [2^-51, 2).
+   * Returns {@code weights} itself if each source's greatest is 0 or within the bounds. Otherwise
+   * returns a copy in which a power of two has moved each source's greatest into [2^-51, 2).
    *
    * <p>The scaling is exact, unless a weight is below 2^-1022 of its source's greatest. Its error
    * is then at most 2^-1075 of that weight, which is negligible beside one rounding of their sum.
@@ -29,6 +29,10 @@ final class EdgeWeights {
     double[] maxWeights = new double[unit.getVertexCount()];
     for (int edge = 0; edge < weights.length; edge++) {
       maxWeights[sources[edge]] = Math.max(maxWeights[sources[edge]], weights[edge]);
+    }
+    // A tiny weight beside a normal one gains nothing, and a copy costs the space of the block.
+    if (!hasExtremeWeight(maxWeights)) {
+      return weights;
     }
     double[] scaledWeights = new double[weights.length];
     Arrays.setAll(

@@ -11,6 +11,7 @@ import io.stagger.worker.dataset.BlockHeader.Section;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.lang.foreign.ValueLayout;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -291,6 +292,11 @@ public final class GraphBlock implements GraphUnit {
     return IdCodec.decodeIds(header.sliceSection(block, Section.IDS), getVertexCount());
   }
 
+  /** Returns the size of the result of {@link #readIds}, without decoding them. */
+  public long readIdBytes() {
+    return IdCodec.readDecodedBytes(header.sliceSection(block, Section.IDS), getVertexCount());
+  }
+
   @Override
   public int[] readSources() {
     MemorySegment offsets = getNearOffsets();
@@ -324,6 +330,16 @@ public final class GraphBlock implements GraphUnit {
     MemorySegment.copy(
         weights, 0, header.sliceSection(copy, Section.WEIGHTS), FLOAT64, 0, weights.length);
     return new GraphBlock(copy, index, graphVertexCount);
+  }
+
+  /**
+   * Returns this unit if it is a view of {@code content}. Otherwise passes its own bytes to {@code
+   * store}, and returns a view of the equal bytes that it gets back.
+   */
+  public GraphBlock storeIfCopied(MemorySegment content, UnaryOperator<MemorySegment> store) {
+    return block.asOverlappingSlice(content).isPresent()
+        ? this
+        : new GraphBlock(store.apply(block), index, graphVertexCount);
   }
 
   /** Returns the global index of each edge's target, in the order of {@link #readSources}. */

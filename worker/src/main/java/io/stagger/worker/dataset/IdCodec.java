@@ -48,6 +48,14 @@ final class IdCodec {
     }
   }
 
+  /** Returns the size of the arrays that {@link #decodeIds} returns. */
+  static long readDecodedBytes(MemorySegment section, int idCount) {
+    Varints.Reader reader = new Varints.Reader("vertex ids", section);
+    return reader.readVarint() == TEXT
+        ? reader.readVarint() + (long) Integer.BYTES * idCount
+        : (long) Long.BYTES * idCount;
+  }
+
   static VertexIds decodeIds(MemorySegment section, int idCount) {
     Varints.Reader reader = new Varints.Reader("vertex ids", section);
     long kind = reader.readBounded("the id kind", SIGNED, UNSIGNED);

@@ -21,6 +21,7 @@ import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TuningSwitches;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,8 @@ final class Driver
   private final Inboxes inboxes;
   private final UnitTable table;
   private final SpeedMeter meter;
+  private final WorkerMemory memory;
+  private final BlockCopyStore copies;
   private final UnitLoader loader;
   private final Exchange exchange;
   private final ReportTree tree;
@@ -72,7 +75,8 @@ final class Driver
       FailureDetector detector,
       TaskExecutor executor,
       Checkpointer checkpointer,
-      UnitJob job) {
+      UnitJob job,
+      Path spillDirectory) {
     this.context = context;
 
     this.job = job;
@@ -95,12 +99,32 @@ final class Driver
     inboxes = new Inboxes(grid.getUnitCount(), memoryBytes);
     table = new UnitTable(grid, links, board, context, assignment.getSource());
     meter = new SpeedMeter(grid, board, executor.getThreadCount());
-    loader = new UnitLoader(context, grid, job, executor, links, board, table, meter, onEvent);
+    memory = new WorkerMemory(assignment, memoryBytes, table, job);
+    copies =
+        new BlockCopyStore(
+            spillDirectory, memory.getMaxCopyBytes(), context.getBlocks()::reportDamagedMapping);
+    CheckpointReader checkpoints =
+        new CheckpointReader(
+            job, context.getBlocks(), executor, checkpointer.computeMaxPendingBytes(), onEvent);
+    loader =
+        new UnitLoader(
+            context,
+            grid,
+            job,
+            executor,
+            links,
+            board,
+            table,
+            meter,
+            memory,
+            copies,
+            checkpoints,
+            onEvent);
     int groupRounds = TuningSwitches.parseCount(switches, "group-rounds", 1, 1, 64);
     exchange =
         new Exchange(grid, job, loop, executor, links, board, inboxes, table, groupRounds, onEvent);
     tree = new ReportTree(grid, job, executor, links, this);
-    writer = new SnapshotWriter(job, checkpointer, tree, onEvent);
+    writer = new SnapshotWriter(checkpointer, tree, onEvent);
     runner =
         new UnitRunner(
             context, grid, job, executor, links, board, inboxes, table, exchange, tree, writer,
@@ -166,6 +190,10 @@ final class Driver
     startEpoch(planner.planFirstEpoch(context.getAssignment(), placement, hasStartValues));
   }
 
+  void close() {
+    copies.close(context::closeAfterAttempt);
+  }
+
   private WorkerStatus createStatus() {
     WorkerStatus.Builder status =
         WorkerStatus.newBuilder()
@@ -192,6 +220,7 @@ final class Driver
     root.startEpoch(epoch);
     recovery.startEpoch(epoch);
     table.startEpoch(epoch);
+    memory.updateCacheBudget();
     runner.startEpoch(epoch);
 
     if (epoch.getId() > 0 && grid.isInLocalGroup(epoch.getRoot())) {
@@ -373,6 +402,7 @@ final class Driver
   public void onTick() {
     handleEvent(() -> {
       balancer.onTick();
+      memory.updateCacheBudget();
       if (meter.isSlow() && balancer.isEmpty()) {
         meter.resetSlowdown();
         board.markChanged();

@@ -16,6 +16,7 @@ import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.StageContext;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,10 +31,17 @@ public final class FixedPointStage extends RuntimeStage {
   /** Deferring these in the core would also defer the answers to probes. */
   private final List<Runnable> earlyChanges = new ArrayList<>();
 
+  private final Path spillDirectory;
   private @Nullable Driver driver;
 
   public FixedPointStage(StageContext context) {
+    this(context, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** Copies of blocks that exceed memory go to files in {@code spillDirectory}. */
+  public FixedPointStage(StageContext context, Path spillDirectory) {
     super(context);
+    this.spillDirectory = spillDirectory;
   }
 
   @Override
@@ -56,7 +64,16 @@ public final class FixedPointStage extends RuntimeStage {
         () -> UnitJob.create(algorithm, parameters, graph, statistics),
         job -> {
           Channel<Message> channel = messenger.getChannel(Envelope.Channel.EXCHANGE);
-          driver = new Driver(context, topology, channel, detector, executor, checkpointer, job);
+          driver =
+              new Driver(
+                  context,
+                  topology,
+                  channel,
+                  detector,
+                  executor,
+                  checkpointer,
+                  job,
+                  spillDirectory);
           driver.start(
               firstPlacement,
               assignment.getCheckpoint().getEntriesCount() > 0
@@ -66,6 +83,13 @@ public final class FixedPointStage extends RuntimeStage {
           messenger.setReceiver(Envelope.Channel.EXCHANGE, Message.parser(), driver::onMessage);
           detector.start(driver);
         });
+  }
+
+  @Override
+  public void close() {
+    if (driver != null) {
+      driver.close();
+    }
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.stagger.api.result.ResultPart;
 import io.stagger.worker.fixedpoint.proto.Epoch;
 import io.stagger.worker.fixedpoint.proto.Report;
 import io.stagger.worker.fixedpoint.unit.Unit;
-import io.stagger.worker.fixedpoint.unit.UnitJob;
 import io.stagger.worker.runtime.Checkpointer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,10 +17,11 @@ final class SnapshotWriter {
   /** Lets the threads of a large worker encode, and several holders store, at the same time. */
   private static final long TARGET_BLOCK_BYTES = 8 << 20;
 
-  /** The assumed length of a string id in a result block. */
-  private static final int TEXT_ID_BYTES = 64;
-
-  record FrozenUnit(HeldUnit unit, double[] values) {}
+  record FrozenUnit(HeldUnit unit, double[] values) {
+    long getResultBytes() {
+      return unit.getUnit().getResultBytes();
+    }
+  }
 
   /** The units that one report covers. */
   private static final class Snapshot {
@@ -35,17 +35,16 @@ final class SnapshotWriter {
     }
   }
 
-  private record Block(Snapshot snapshot, List<FrozenUnit> units) {}
+  private record Block(Snapshot snapshot, List<FrozenUnit> units, long byteCount) {}
 
-  private final UnitJob job;
   private final Checkpointer checkpointer;
   private final ReportTree tree;
   private final Runnable onEvent;
   private final Queue<Block> queuedBlocks = new ArrayDeque<>();
   private int writingCount;
+  private long writingBytes;
 
-  SnapshotWriter(UnitJob job, Checkpointer checkpointer, ReportTree tree, Runnable onEvent) {
-    this.job = job;
+  SnapshotWriter(Checkpointer checkpointer, ReportTree tree, Runnable onEvent) {
     this.checkpointer = checkpointer;
     this.tree = tree;
     this.onEvent = onEvent;
@@ -71,15 +70,12 @@ final class SnapshotWriter {
                 .setKind(Report.Kind.BLOCKS)
                 .setUnitCount(units.size())
                 .setToken(token));
-    long vertexBytes =
-        (long) Double.BYTES + (job.getGraph().textIds() ? TEXT_ID_BYTES : Long.BYTES);
     for (int from = 0, to = 0; from < units.size(); from = to) {
-      long byteCount = vertexBytes * units.get(to++).values().length;
-      while (to < units.size()
-          && byteCount + vertexBytes * units.get(to).values().length <= getTargetBytes()) {
-        byteCount += vertexBytes * units.get(to++).values().length;
+      long byteCount = units.get(to++).getResultBytes();
+      while (to < units.size() && byteCount + units.get(to).getResultBytes() <= getTargetBytes()) {
+        byteCount += units.get(to++).getResultBytes();
       }
-      queuedBlocks.add(new Block(snapshot, List.copyOf(units.subList(from, to))));
+      queuedBlocks.add(new Block(snapshot, List.copyOf(units.subList(from, to)), byteCount));
       snapshot.pendingBlockCount++;
     }
   }
@@ -92,7 +88,9 @@ final class SnapshotWriter {
   boolean startWrite() {
     if (queuedBlocks.isEmpty()
         || writingCount >= Checkpointer.REPLICA_CANDIDATE_COUNT
-        || writingCount >= checkpointer.computeMaxPendingBytes() / getTargetBytes()) {
+        || (writingCount > 0
+            && writingBytes + queuedBlocks.element().byteCount()
+                > checkpointer.computeMaxPendingBytes())) {
       return false;
     }
     Block block = queuedBlocks.remove();
@@ -104,6 +102,7 @@ final class SnapshotWriter {
       encoders.add(frozen.unit().verifyAfter(() -> unit.toResultPart(frozen.values())));
     }
     writingCount++;
+    writingBytes += block.byteCount();
     checkpointer.writeBlock(
         snapshot.epoch.getId(),
         () -> {
@@ -115,6 +114,7 @@ final class SnapshotWriter {
         },
         reference -> {
           writingCount--;
+          writingBytes -= block.byteCount();
           snapshot
               .report
               .addEntriesBuilder()

@@ -3,7 +3,6 @@ package io.stagger.worker.fixedpoint;
 import static java.util.Objects.requireNonNullElse;
 
 import io.stagger.api.graph.GraphBlockCodec;
-import io.stagger.api.result.ResultCodec;
 import io.stagger.storage.BlockContent;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
@@ -11,8 +10,6 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.dataset.BuiltBlockCache;
-import io.stagger.worker.dataset.IterationMemory;
-import io.stagger.worker.dataset.StoredGraphMetadata;
 import io.stagger.worker.fixedpoint.unit.Section;
 import io.stagger.worker.fixedpoint.unit.SourceIndex;
 import io.stagger.worker.fixedpoint.unit.Unit;
@@ -34,9 +31,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +57,11 @@ final class UnitLoader {
   private final StatusBoard board;
   private final UnitTable table;
   private final SpeedMeter meter;
+  private final WorkerMemory memory;
+  private final BlockCopyStore copies;
+  private final CheckpointReader checkpoints;
   private final Runnable onEvent;
   private final Map<String, PartitionLoader<double[]>> valueLoaders = new TreeMap<>();
-  private final double memoryBytesPerBlockByte;
 
   /** The home units share one index and outbox, so that their changes are combined. */
   private boolean hasStartedHomeIndex;
@@ -81,6 +83,9 @@ final class UnitLoader {
       StatusBoard board,
       UnitTable table,
       SpeedMeter meter,
+      WorkerMemory memory,
+      BlockCopyStore copies,
+      CheckpointReader checkpoints,
       Runnable onEvent) {
     this.grid = grid;
     this.job = job;
@@ -89,6 +94,9 @@ final class UnitLoader {
     this.board = board;
     this.table = table;
     this.meter = meter;
+    this.memory = memory;
+    this.copies = copies;
+    this.checkpoints = checkpoints;
     this.onEvent = onEvent;
     assignment = context.getAssignment();
     blocks = context.getBlocks();
@@ -106,23 +114,10 @@ final class UnitLoader {
                     unit -> findEntry(entries, unit).orElseThrow().getBlock(),
                     double[].class,
                     block -> block.decodeVerified(GraphBlockCodec::decodeVertexValues))));
-    Manifest dataset = assignment.getSource();
-    StoredGraphMetadata graph = job.getGraph();
-    long blockBytes =
-        dataset.getEntriesList().stream().mapToLong(entry -> entry.getBlock().getLength()).sum();
-    memoryBytesPerBlockByte =
-        (double)
-                Math.max(
-                    dataset.getEstimate().getMemoryBytes(),
-                    IterationMemory.estimateBytes(
-                        graph.getVertexCount(), graph.edgeCount(), 0, graph.weighted()))
-            / (double) Math.max(1, blockBytes);
     builtBlocks =
         new BuiltBlockCache(
             jobCache, grid.getPlacement().getWorker(grid.getLocalSlot()).getMemoryBytes());
-    long homeBytes =
-        table.listUnits().stream().filter(table::isHome).mapToLong(unit -> unit.cost).sum();
-    builtBlocks.clearUnlessFitting((long) ((double) homeBytes * (1 + memoryBytesPerBlockByte)));
+    memory.limitBuiltBlocks(builtBlocks);
   }
 
   private static Optional<ManifestEntry> findEntry(List<ManifestEntry> entries, int unit) {
@@ -159,14 +154,12 @@ final class UnitLoader {
 
   /** Returns whether {@code unit} fits in memory beside those that are open, owned or expected. */
   boolean hasMemoryFor(HeldUnit unit, Set<HeldUnit> expectedUnits) {
-    long cost = unit.cost;
-    for (HeldUnit other : table.listUnits()) {
-      cost +=
-          other.unit != null || other.isOwned() || expectedUnits.contains(other) ? other.cost : 0;
-    }
     return unit.unit != null
-        || (double) cost * memoryBytesPerBlockByte
-            <= (double) grid.getPlacement().getWorker(grid.getLocalSlot()).getMemoryBytes();
+        || memory.hasMemoryFor(other ->
+            other == unit
+                || other.unit != null
+                || other.isOwned()
+                || expectedUnits.contains(other));
   }
 
   /** Returns whether the other holder would give {@code unit} the same start values. */
@@ -278,7 +271,7 @@ final class UnitLoader {
       submitTask(
           unit,
           "index",
-          () -> SourceIndex.derive(job, Section.EXPLICIT, List.of(opened)),
+          unit.verifyAfter(() -> SourceIndex.derive(job, Section.EXPLICIT, List.of(opened))),
           (index, _) -> unit.sourceIndex = index);
       return true;
     }
@@ -351,11 +344,21 @@ final class UnitLoader {
         unit,
         "open",
         () -> {
-          BlockContent content = inputs.edges();
+          BlockContent[] content = {inputs.edges()};
+          UnaryOperator<MemorySegment> copyStore =
+              copy -> {
+                content[0] = copies.storeBlock(copy);
+                return content[0].getSegment();
+              };
           Unit opened =
-              content.decodeVerified(
-                  block -> job.openUnit(unit.index, block, inputs.vertexValues()));
-          return new Opened(opened, content, needsTotals ? opened.computeTotals() : null);
+              inputs
+                  .edges()
+                  .decodeVerified(
+                      block -> job.openUnit(unit.index, block, inputs.vertexValues(), copyStore));
+          if (content[0] != inputs.edges()) {
+            content[0].verifyRange(content[0].getSegment());
+          }
+          return new Opened(opened, content[0], needsTotals ? opened.computeTotals() : null);
         },
         (opened, nanos) -> {
           unit.unit = opened.unit();
@@ -386,26 +389,8 @@ final class UnitLoader {
   }
 
   private void readCheckpoint(HeldUnit unit, Manifest checkpoint) {
-    ManifestEntry entry = findEntry(checkpoint.getEntriesList(), unit.index).orElse(null);
-    if (entry == null) {
-      unit.hasValues = true;
-      return;
-    }
-    int position = entry.getPartitionsList().indexOf(unit.index);
-    blocks.mapBlock(
-        entry.getBlock(),
-        content -> {
-          if (!unit.hasValues && unit.restorer == null) {
-            unit.restorer =
-                opened ->
-                    opened.setValues(
-                        content.decodeVerified(block ->
-                            job.getJob()
-                                .decodeResult(ResultCodec.decode(block).get(position).values())
-                                .clone()));
-          }
-          onEvent.run();
-        });
+    findEntry(checkpoint.getEntriesList(), unit.index)
+        .ifPresentOrElse(entry -> checkpoints.queueRead(unit, entry), () -> unit.hasValues = true);
   }
 
   private void deriveHomeIndex(List<HeldUnit> units) {
@@ -422,11 +407,15 @@ final class UnitLoader {
     SourceIndex.Builder builder =
         SourceIndex.builder(
             job, grid.getSourceId(source), units.stream().map(HeldUnit::getUnit).toList());
+    List<Runnable> readTasks = builder.listReadTasks();
     runInParallel(
-        builder.listReadTasks(),
+        IntStream.range(0, units.size())
+            .mapToObj(
+                index -> units.get(index).verifyAfter(Executors.callable(readTasks.get(index))))
+            .toList(),
         () ->
             runInParallel(
-                builder.listMergeTasks(),
+                builder.listMergeTasks().stream().map(Executors::callable).toList(),
                 () ->
                     executor.submitTask(
                         TaskExecutor.Priority.NORMAL,
@@ -440,16 +429,16 @@ final class UnitLoader {
   }
 
   /** Runs {@code tasks} on all threads, each of which takes the next one when it is free. */
-  private void runInParallel(List<Runnable> tasks, Runnable onFinished) {
-    Queue<Runnable> queue = new ConcurrentLinkedQueue<>(tasks);
+  private void runInParallel(List<Callable<Object>> tasks, Runnable onFinished) {
+    Queue<Callable<Object>> queue = new ConcurrentLinkedQueue<>(tasks);
     int[] runningCount = {Math.clamp(tasks.size(), 1, executor.getThreadCount())};
     for (int count = runningCount[0]; count > 0; count--) {
       executor.submitTask(
           TaskExecutor.Priority.NORMAL,
           "index",
           () -> {
-            for (Runnable task = queue.poll(); task != null; task = queue.poll()) {
-              task.run();
+            for (Callable<Object> task = queue.poll(); task != null; task = queue.poll()) {
+              task.call();
             }
             return queue;
           },

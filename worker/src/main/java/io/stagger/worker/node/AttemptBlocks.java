@@ -304,6 +304,11 @@ final class AttemptBlocks implements StageBlocks {
         });
   }
 
+  @Override
+  public void reportDamagedMapping() {
+    onDamagedMapping.run();
+  }
+
   private void recordRead(BlockRef block, MemorySegment content) {
     activity.recordBlockTransfer(store.hasBlock(block.getId()) ? 0 : content.byteSize());
   }

@@ -30,7 +30,11 @@ public abstract class RuntimeStage implements Stage {
     topology = new Topology(context.getGroups(), context.getWorkerIndex(), () -> placement);
     messenger = new Messenger(context, topology);
     detector = new FailureDetector(context.getEventLoop(), topology, messenger);
-    executor = new TaskExecutor(context.getEventLoop(), context);
+    // Each running task has its own buffers.
+    int threadCount =
+        Math.ceilDiv(
+            context.getThreadCount(), context.getAssignment().getOutOfMemoryCount() > 0 ? 2 : 1);
+    executor = new TaskExecutor(context.getEventLoop(), context, threadCount);
     checkpointer = new Checkpointer(topology, detector, executor, context.getBlocks());
   }
 

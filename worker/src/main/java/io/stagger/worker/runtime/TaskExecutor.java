@@ -23,17 +23,19 @@ public final class TaskExecutor {
 
   private final EventLoop loop;
   private final StageThreads threads;
+  private final int threadCount;
   private final Queue<Timing> queuedTasks = new ArrayDeque<>();
   private int submittedCount;
   private int urgentCount;
 
-  TaskExecutor(EventLoop loop, StageThreads threads) {
+  TaskExecutor(EventLoop loop, StageThreads threads, int threadCount) {
+    this.threadCount = threadCount;
     this.loop = loop;
     this.threads = threads;
   }
 
   public int getThreadCount() {
-    return threads.getThreadCount();
+    return threadCount;
   }
 
   public int countFreeThreads() {

@@ -49,6 +49,12 @@ public interface StageBlocks {
   Cancellable mapBlock(BlockRef block, Consumer<BlockContent> onContent);
 
   /**
+   * Has the effect of a failed verification of {@link #mapBlock}, for a file that the stage has
+   * mapped itself. Unlike the other methods, it runs on any thread.
+   */
+  void reportDamagedMapping();
+
+  /**
    * Copies {@code block} to the local disk, unless it is there. Blocks are copied a few at a time,
    * in the order of the calls. A block of a layout is awaited until its import has stored it. If
    * the disk is full, {@code onLocal} runs without a copy, and {@link #mapBlock} reads from a

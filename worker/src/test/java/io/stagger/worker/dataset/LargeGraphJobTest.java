@@ -56,6 +56,15 @@ class LargeGraphJobTest {
   }
 
   @Test
+  void pageRankNeedsNoCopyForATinyWeightBesideANormalOne() {
+    assertThat(block.readSources()).containsExactly(1, 0, 0);
+    double[] mixedWeights = {2, 1e-30, 3};
+
+    assertThat(new PageRank().createJob(PARAMETERS, GRAPH).transformWeights(block, mixedWeights))
+        .isSameAs(mixedWeights);
+  }
+
+  @Test
   void aComponentLabelIsTheWholeGlobalIndex() {
     LargeGraphJob job = new ConnectedComponents().createJob(PARAMETERS, GRAPH);
 

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.graph.GraphBlockCodec;
 import io.stagger.api.graph.GraphMetadata;
+import io.stagger.api.graph.GraphPartition;
+import io.stagger.api.graph.VertexIds;
 import io.stagger.api.result.ResultCodec;
 import io.stagger.api.result.ResultPart;
 import io.stagger.api.result.ResultValues;
@@ -26,6 +28,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,6 +41,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Runs a fixed-point job on a {@link TestGraph} in a {@link StageHarness}. */
@@ -69,6 +73,10 @@ final class FixedPointFixture {
   Function<Message, List<Message>> rewriter = List::of;
 
   MessageFilter filter = (_, _, _) -> true;
+
+  /** Replaces the context of each stage. */
+  UnaryOperator<StageContext> contextDecorator = UnaryOperator.identity();
+
   long nanosPerWork;
 
   /** The size of all target lists that workers have received. */
@@ -128,6 +136,41 @@ final class FixedPointFixture {
               .build();
         })
         .toList();
+  }
+
+  /** Replaces the graph's blocks by ones whose ids are strings of {@code idLength} bytes. */
+  void useTextIds(int idLength) {
+    GraphMetadata textMetadata =
+        new GraphMetadata(
+            metadata.firstVertices(),
+            metadata.edgeCount(),
+            true,
+            metadata.weighted(),
+            metadata.undirected());
+    IntFunction<MemorySegment> encoder =
+        index -> {
+          GraphPartition unit = graph.createPartition(metadata, index);
+          int count = unit.getVertexCount();
+          VertexIds ids =
+              new VertexIds.Text(
+                  new byte[count * idLength],
+                  IntStream.rangeClosed(0, count).map(id -> id * idLength).toArray());
+          return GraphBlockCodec.encodePartition(
+              new GraphPartition(
+                  index,
+                  unit.firstVertex(),
+                  ids,
+                  unit.outDegrees(),
+                  unit.remoteTargets(),
+                  unit.rowOffsets(),
+                  unit.sources(),
+                  unit.weights()));
+        };
+    assignment
+        .getSourceBuilder()
+        .setMetadata(ByteString.copyFrom(textMetadata.encode()))
+        .clearEntries()
+        .addAllEntries(storeBlocks("graph", encoder));
   }
 
   void addVertexValues(String name, double[] values) {
@@ -292,7 +335,10 @@ final class FixedPointFixture {
     private long epochId;
 
     ObservedStage(StageContext context) {
-      stage = new FixedPointStage(chargeForWork(context));
+      stage =
+          new FixedPointStage(
+              chargeForWork(contextDecorator.apply(context)),
+              Path.of(System.getProperty("java.io.tmpdir")));
       worker = context.getWorkerIndex();
     }
 

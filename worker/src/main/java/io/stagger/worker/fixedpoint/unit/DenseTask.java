@@ -153,13 +153,19 @@ final class DenseTask {
   /**
    * Selects the slow vertices by their change in this task and in the sparse tasks of {@code
    * previous}. The result publishes their changes, so that their cycles stay on the urgent path.
+   *
+   * @param memory covers {@code previous}, and grows by the extraction of other vertices. If it
+   *     cannot, the result is {@code previous} again.
    */
-  SlowSubgraph selectSlowVertices(SlowSubgraph previous, SourceIndex.Rows rows) {
+  SlowSubgraph selectSlowVertices(
+      SlowSubgraph previous, CacheBudget.Reservation memory, SourceIndex.Rows rows) {
     VertexSet candidates = selectCandidates(previous);
-    SlowSubgraph subgraph =
-        isCovered(candidates, previous.getEdges().candidates())
-            ? previous
-            : new SlowSubgraph(job.getJob(), program, extractEdges(candidates, rows));
+    SlowSubgraph subgraph = previous;
+    if (!isCovered(candidates, previous.getEdges().candidates())
+        && memory.tryResize(
+            memory.getByteCount() + SlowEdges.estimateExtractionBytes(block, candidates))) {
+      subgraph = new SlowSubgraph(job.getJob(), program, extractEdges(candidates, rows));
+    }
     subgraph.clear();
     SlowEdges edges = subgraph.getEdges();
     for (int index = 0; index < edges.vertices().getCount(); index++) {

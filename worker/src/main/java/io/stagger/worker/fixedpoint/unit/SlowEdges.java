@@ -43,6 +43,35 @@ record SlowEdges(
    */
   private static final double MIN_INSIDE_SHARE = 0.8;
 
+  /** Two ints of this class and a float, and five doubles of its {@link SlowSubgraph}. */
+  private static final int BYTES_PER_VERTEX = 52;
+
+  /** Three ints, a change, and an entry of two longs in the {@link UrgentLog}. */
+  private static final int BYTES_PER_FAR_ROW = 36;
+
+  /** A list of the builder has this many elements for each edge while it grows. */
+  private static final double LIST_GROWTH = 2.5;
+
+  /** Returns the heap of these edges and of their {@link SlowSubgraph}. */
+  long estimateRetainedBytes() {
+    return (long) Integer.BYTES * (candidates.getCount() + targets.length)
+        + (long) Double.BYTES * weights.length
+        + (long) BYTES_PER_VERTEX * vertices.getCount()
+        + (long) BYTES_PER_FAR_ROW * rows.units().length;
+  }
+
+  /** Bounds the heap of {@link #extractEdges} and the result's {@link #estimateRetainedBytes}. */
+  static long estimateExtractionBytes(GraphBlock block, VertexSet candidates) {
+    long edgeCount = 0;
+    for (int index = 0; index < candidates.getCount(); index++) {
+      edgeCount += block.getOutDegree(candidates.getVertex(index));
+    }
+    int edgeBytes = 2 * Integer.BYTES + (block.isWeighted() ? Double.BYTES : 0);
+    return (long) (LIST_GROWTH * edgeBytes * (double) edgeCount)
+        + (BYTES_PER_VERTEX + 4L * Integer.BYTES) * candidates.getCount()
+        + BYTES_PER_FAR_ROW * Math.min(edgeCount, block.getFarRowCount());
+  }
+
   /** {@code unitRows} are all far rows of the unit. */
   static SlowEdges extractEdges(
       GraphBlock block,

@@ -40,6 +40,9 @@ public final class Unit {
   private final GraphBlock block;
   private final VertexProgram program;
   private final InboundLists lists;
+  private final long resultBytes;
+  private final CacheBudget.Reservation slowSubgraphMemory;
+  private final CacheBudget.Reservation nextValuesMemory;
 
   /** Decoding each section on arrival would miss the cache for most values. */
   private final SectionQueue inbox = new SectionQueue();
@@ -78,6 +81,9 @@ public final class Unit {
     this.block = block;
     this.program = program;
     lists = new InboundLists(block.getIndex());
+    resultBytes = block.readIdBytes() + (long) Double.BYTES * block.getVertexCount();
+    slowSubgraphMemory = job.getCacheBudget().createReservation();
+    nextValuesMemory = job.getCacheBudget().createReservation();
     slowSubgraph = new SlowSubgraph(job.getJob(), program, SlowEdges.EMPTY);
   }
 
@@ -91,6 +97,16 @@ public final class Unit {
 
   public int getEdgeCount() {
     return block.getEdgeCount();
+  }
+
+  /** Returns the size of the ids and values of {@link #toResultPart}. */
+  public long getResultBytes() {
+    return resultBytes;
+  }
+
+  /** Returns the heap of the slow vertices and their edges. */
+  long estimateSlowBytes() {
+    return slowSubgraph.getEdges().estimateRetainedBytes();
   }
 
   GraphBlock getBlock() {
@@ -213,6 +229,7 @@ public final class Unit {
   private void forgetSlowVertices() {
     storeSlowVertices();
     slowSubgraph = new SlowSubgraph(job.getJob(), program, SlowEdges.EMPTY);
+    slowSubgraphMemory.shrinkTo(0);
     resetChange(remainingChange);
   }
 
@@ -293,7 +310,7 @@ public final class Unit {
     if (job.getMode() != ExchangeMode.CHANGES) {
       return;
     }
-    if (!outbox.getIndex().equals(lastIndex)) {
+    if (!outbox.getIndex().equals(lastIndex) || slowSubgraphMemory.isRevoked()) {
       // The far rows of the slow vertices are positions in one index.
       lastIndex = outbox.getIndex();
       forgetSlowVertices();
@@ -330,7 +347,10 @@ public final class Unit {
       hasRejectedUpdate = true;
     }
     if (++denseTaskCount >= FIRST_SELECTING_TASK) {
-      slowSubgraph = task.selectSlowVertices(slowSubgraph, outbox.getIndex().getRows(getIndex()));
+      slowSubgraph =
+          task.selectSlowVertices(
+              slowSubgraph, slowSubgraphMemory, outbox.getIndex().getRows(getIndex()));
+      slowSubgraphMemory.shrinkTo(estimateSlowBytes());
       sweepChange = task.getLastChange();
     } else {
       resetChange(task.getLastChange());
@@ -400,7 +420,10 @@ public final class Unit {
     vertices.clearInbound();
     combineSections(totals.stream().sorted(Section.COMBINATION_ORDER).toList());
     program.setAggregates(published.aggregates());
-    nextValues = job.getJob().getFixedRoundCount() > 0 ? new double[getVertexCount()] : null;
+    boolean keepsUpdate =
+        job.getJob().getFixedRoundCount() > 0
+            && nextValuesMemory.tryResize((long) Double.BYTES * getVertexCount());
+    nextValues = keepsUpdate ? new double[getVertexCount()] : null;
     double residual =
         vertices.computeNextValues(
             nextValues != null ? nextValues : Scratch.getDoubles(0, getVertexCount()));
@@ -428,14 +451,19 @@ public final class Unit {
     }
     lastWork = getVertexCount();
     if (nextValues == null) {
-      // The unit has moved here since it got its totals.
+      // The budget had no memory for the update, or the unit has moved since it got its totals.
       nextValues = new double[getVertexCount()];
       remainingChange = getState().computeNextValues(nextValues);
       lastWork = getDenseWork() / PASSES_PER_TASK;
     }
     getState().setValues(nextValues);
-    nextValues = null;
+    discardNextValues();
     return createTotals(remainingChange);
+  }
+
+  private void discardNextValues() {
+    nextValues = null;
+    nextValuesMemory.shrinkTo(0);
   }
 
   /**
@@ -472,7 +500,7 @@ public final class Unit {
     }
     values = newValues.clone();
     state = null;
-    nextValues = null;
+    discardNextValues();
     resetChange(remainingChange);
   }
 
@@ -480,7 +508,7 @@ public final class Unit {
   public void releaseState() {
     forgetSlowVertices();
     state = null;
-    nextValues = null;
+    discardNextValues();
   }
 
   /** Applies the queued sections, and encodes all that a move sends. */

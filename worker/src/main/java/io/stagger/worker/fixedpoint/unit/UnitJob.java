@@ -21,14 +21,12 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** A job on one graph: it opens units, and reduces their totals. Thread-safe. */
 public final class UnitJob {
-  /** The heap limit then covers converted blocks and transformed weights. */
   private static final SegmentAllocator HEAP_ALLOCATOR =
-      (byteCount, _) ->
-          MemorySegment.ofArray(new long[Math.toIntExact(Math.ceilDiv(byteCount, Long.BYTES))])
-              .asSlice(0, byteCount);
+      (byteCount, _) -> MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)]);
 
   /**
    * The share of the mean residual of an edge below which a change is not sent yet. A graph has
@@ -46,6 +44,7 @@ public final class UnitJob {
   private final ExchangeMode mode;
   private final double identity;
   private final Kernel kernel;
+  private final CacheBudget cacheBudget = new CacheBudget();
 
   UnitJob(FixedPointJob job, StoredGraphMetadata graph) {
     this.job = job;
@@ -87,6 +86,10 @@ public final class UnitJob {
 
   public StoredGraphMetadata getGraph() {
     return graph;
+  }
+
+  public CacheBudget getCacheBudget() {
+    return cacheBudget;
   }
 
   double getIdentity() {
@@ -140,17 +143,28 @@ public final class UnitJob {
     return WITHHELD_SHARE * computeResidualDensity(residual);
   }
 
+  /** Opens a unit that keeps any copy of {@code content} on the heap. */
+  public Unit openUnit(int index, MemorySegment content, Map<String, double[]> vertexValues) {
+    return openUnit(index, content, vertexValues, UnaryOperator.identity());
+  }
+
   /**
    * Opens unit {@code index} with the job's initial values.
    *
    * @param content a graph block of any version, which the unit retains
    * @param vertexValues the joined values by name, with NaN for a vertex that has none
+   * @param copyStore gets the block that has a converted format or transformed weights, if the job
+   *     needs one, and returns the equal bytes that the unit retains instead of {@code content}
    */
-  public Unit openUnit(int index, MemorySegment content, Map<String, double[]> vertexValues) {
+  public Unit openUnit(
+      int index,
+      MemorySegment content,
+      Map<String, double[]> vertexValues,
+      UnaryOperator<MemorySegment> copyStore) {
     GraphBlock stored = GraphBlock.openBlock(content, graph, index, HEAP_ALLOCATOR);
     Map<String, double[]> completed = ValueChecks.applyDefaults(job, stored, vertexValues);
     if (job instanceof LargeGraphJob largeJob) {
-      GraphBlock block = transformWeights(largeJob, stored);
+      GraphBlock block = transformWeights(largeJob, stored).storeIfCopied(content, copyStore);
       return new Unit(this, block, largeJob.createProgram(block, completed));
     }
     GraphPartition partition = Version1Converter.toGraphPartition(stored);
@@ -164,7 +178,8 @@ public final class UnitJob {
                 graph,
                 index,
                 HEAP_ALLOCATOR);
-    return new Unit(this, block, job.createProgram(transformed, completed));
+    return new Unit(
+        this, block.storeIfCopied(content, copyStore), job.createProgram(transformed, completed));
   }
 
   private static GraphBlock transformWeights(LargeGraphJob job, GraphBlock stored) {

@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole jobs under random cuts, schedules, moves and losses, against plain references. */
 class UnitPropertyTest {
@@ -85,6 +86,41 @@ class UnitPropertyTest {
     long stepWork = grid.units.stream().mapToLong(Unit::getDenseWork).sum();
     // Dense tasks alone need the work of about 140 steps.
     assertThat(grid.totalWork).isLessThan(40 * stepWork);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000})
+  void slowVerticesStayWithinTheCacheBudget(long maxBytes) {
+    SplittableRandom random = new SplittableRandom(2);
+    EdgeList edges = EdgeList.generateWeb(random, 40_000, true);
+    UnitGrid grid = new UnitGrid(random, edges, new PageRank(), Map.of());
+    grid.moveProbability = 0;
+    grid.job.getCacheBudget().setMaxBytes(maxBytes);
+
+    assertCertifiesRanks(grid, edges);
+
+    assertThat(sumSlowBytes(grid))
+        .isBetween(maxBytes / 4, maxBytes)
+        .isEqualTo(grid.job.getCacheBudget().getReservedBytes());
+  }
+
+  @Test
+  void aLowerCacheBudgetRevokesTheSlowVertices() {
+    SplittableRandom random = new SplittableRandom(2);
+    EdgeList edges = EdgeList.generateWeb(random, 4000, true);
+    UnitGrid grid = new UnitGrid(random, edges, new PageRank(), Map.of());
+    grid.moveProbability = 0;
+    assertCertifiesRanks(grid, edges);
+    assertThat(sumSlowBytes(grid)).isPositive();
+
+    grid.job.getCacheBudget().setMaxBytes(0);
+
+    assertCertifiesRanks(grid, edges);
+    assertThat(sumSlowBytes(grid)).isZero();
+  }
+
+  private static long sumSlowBytes(UnitGrid grid) {
+    return grid.units.stream().mapToLong(Unit::estimateSlowBytes).sum();
   }
 
   /** Rounding of urgent changes, moves or totals must stay below what such a damping removes. */

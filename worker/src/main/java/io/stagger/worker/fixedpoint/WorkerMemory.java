@@ -1,0 +1,90 @@
+package io.stagger.worker.fixedpoint;
+
+import io.stagger.transport.grid.UnitMemory;
+import io.stagger.transport.proto.StageAssignment;
+import io.stagger.worker.dataset.BuiltBlockCache;
+import io.stagger.worker.dataset.IterationMemory;
+import io.stagger.worker.dataset.StoredGraphMetadata;
+import io.stagger.worker.fixedpoint.unit.CacheBudget;
+import io.stagger.worker.fixedpoint.unit.UnitJob;
+import java.util.Arrays;
+import java.util.function.Predicate;
+
+/** Divides this worker's memory between the units, as admission has counted them, and caches. */
+final class WorkerMemory {
+  /** Each kind of cache may take this fraction of the memory, which the heap's reserve covers. */
+  private static final int MEMORY_BYTES_PER_CACHE_BYTE = 32;
+
+  private final long memoryBytes;
+  private final boolean allowsCaches;
+  private final long[] heapBytesByUnit;
+  private final double residentBytesPerBlockByte;
+  private final UnitTable table;
+  private final CacheBudget budget;
+
+  WorkerMemory(StageAssignment assignment, long memoryBytes, UnitTable table, UnitJob job) {
+    this.memoryBytes = memoryBytes;
+    this.table = table;
+    allowsCaches = assignment.getOutOfMemoryCount() == 0;
+    budget = job.getCacheBudget();
+    StoredGraphMetadata graph = job.getGraph();
+    long blockBytes =
+        assignment.getSource().getEntriesList().stream()
+            .mapToLong(entry -> entry.getBlock().getLength())
+            .sum();
+    residentBytesPerBlockByte =
+        (double)
+                IterationMemory.estimateBytes(
+                    graph.getVertexCount(), graph.edgeCount(), 0, graph.weighted())
+            / (double) Math.max(1, blockBytes);
+    heapBytesByUnit = UnitMemory.listUnitBytes(assignment.getSpec(), assignment.getSource());
+    // The manifest of an earlier release lacks the vertex counts.
+    Arrays.setAll(
+        heapBytesByUnit,
+        unit ->
+            Math.max(
+                heapBytesByUnit[unit],
+                IterationMemory.estimateHeapBytes(graph.getUnitVertexCount(unit), 0)));
+  }
+
+  /** Returns the heap for copies of blocks, which cannot be revoked. */
+  long getMaxCopyBytes() {
+    return allowsCaches ? memoryBytes / MEMORY_BYTES_PER_CACHE_BYTE : 0;
+  }
+
+  /** Drops the heap copies that the import has built, unless the home units leave room for them. */
+  void limitBuiltBlocks(BuiltBlockCache builtBlocks) {
+    builtBlocks.clearUnlessFitting(
+        allowsCaches ? sumHeapBytes(table::isHome) + sumBlockBytes(table::isHome) : Long.MAX_VALUE);
+  }
+
+  /** Returns whether the {@code included} units fit in the heap, and can be swept from memory. */
+  boolean hasMemoryFor(Predicate<HeldUnit> included) {
+    return sumHeapBytes(included) <= memoryBytes
+        && residentBytesPerBlockByte * (double) sumBlockBytes(included) <= (double) memoryBytes;
+  }
+
+  /**
+   * Gives the caches half of what the units of this worker leave, so a takeover revokes them. Other
+   * jobs leave this one only as much more as its blocks have.
+   */
+  void updateCacheBudget() {
+    Predicate<HeldUnit> isOwned = unit -> unit.ownedEpochId >= 0;
+    long spareBytes = memoryBytes - sumHeapBytes(isOwned);
+    budget.setMaxBytes(
+        !allowsCaches
+            ? 0
+            : Math.max(getMaxCopyBytes(), Math.min(spareBytes / 2, sumBlockBytes(isOwned))));
+  }
+
+  private long sumHeapBytes(Predicate<HeldUnit> included) {
+    return table.listUnits().stream()
+        .filter(included)
+        .mapToLong(unit -> heapBytesByUnit[unit.index])
+        .sum();
+  }
+
+  private long sumBlockBytes(Predicate<HeldUnit> included) {
+    return table.listUnits().stream().filter(included).mapToLong(unit -> unit.cost).sum();
+  }
+}
