@@ -8,6 +8,7 @@ import io.stagger.coordinator.proto.JobView;
 import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.stage.TuningSwitches;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,56 @@ class OutOfMemoryScenarioTest extends CoordinatorScenario {
 
     assertCompletesCorrectly(jobId);
     assertThat(errorCount).isPositive();
+  }
+
+  @Test
+  void aNewLeaderDoesNotRepeatTheAttemptThatRanOutOfMemory() {
+    cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(1000));
+    String jobId = submitJob(createSpec());
+    cluster.setComputeTaskListener(() -> {
+      throw new IllegalStateException(new OutOfMemoryError("Java heap space"));
+    });
+    awaitAttempt(jobId, 1);
+    cluster.setComputeTaskListener(() -> {});
+
+    cluster.findLeader().losePower();
+    restartWorkers(4, 1L << 32);
+
+    assertThat(TuningSwitches.allowsReassignment(awaitAttempt(jobId, 2).getSpec())).isFalse();
+    assertCompletesCorrectly(jobId);
+  }
+
+  @Test
+  void errorsAfterTakeoversSuspendAJobWithoutProgress() {
+    cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(1000));
+    String jobId = submitLargeJob(stage -> stage.getAttempt().getChangesCount() > 0);
+    var lostWorker = cluster.listWorkers().getLast();
+
+    for (int attempt = 0; attempt < 4; attempt++) {
+      lostWorker.startIfStopped();
+      awaitAttempt(jobId, attempt);
+      lostWorker.getProcess().kill();
+      simulator.runUntil(() -> !getStage(jobId).isRunning(), Duration.ofMinutes(1));
+    }
+    simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(client.call(service -> service.awaitJob(jobId, Duration.ZERO)).getWaitReason())
+        .contains("out of memory on the 3 remaining workers");
+    lostWorker.startIfStopped();
+    assertCompletesCorrectly(jobId);
+  }
+
+  private JobStage getStage(String jobId) {
+    return JobStage.getLastStage(cluster.findLeader().getState().getJobs().getJob(jobId));
+  }
+
+  private StageAssignment awaitAttempt(String jobId, int earlierCount) {
+    simulator.runUntil(
+        () ->
+            getStage(jobId).isRunning()
+                && getStage(jobId).getAssignment().getEarlierAttemptCount() >= earlierCount,
+        Duration.ofMinutes(1));
+    return getStage(jobId).getAssignment();
   }
 
   @Test

@@ -105,12 +105,20 @@ public final class UnitPlanner {
    * @param keepsGroups whether a unit's two slots are in one group, if that has two failure domains
    */
   public UnitSlots planUnits(int[][] holders, boolean keepsGroups) {
-    if (Arrays.stream(holders).allMatch(slots -> slots.length == 0)) {
-      assignRanges();
-    } else {
-      assignHomes(holders);
-    }
-    assignStandbys(holders, keepsGroups);
+    assignHomes(holders);
+    assignStandbys(holders, listStandbyCandidates(keepsGroups));
+    return new UnitSlots(homes.slots, standbys.slots);
+  }
+
+  /**
+   * As {@link #planUnits} for a graph, whose slots also stay within the limits of {@code memory}.
+   */
+  public UnitSlots planGraphUnits(int[][] holders, MemoryBalancer memory) {
+    assignHomes(holders);
+    memory.balanceHomes(homes.slots, weights, holders, usableSlots);
+    int[][] candidatesByHome = listStandbyCandidates(/* keepsGroups= */ true);
+    assignStandbys(holders, candidatesByHome);
+    memory.balanceStandbys(homes.slots, standbys.slots, candidatesByHome);
     return new UnitSlots(homes.slots, standbys.slots);
   }
 
@@ -137,7 +145,7 @@ public final class UnitPlanner {
     } else {
       Arrays.fill(holders, new int[0]);
     }
-    assignStandbys(holders, keepsGroups);
+    assignStandbys(holders, listStandbyCandidates(keepsGroups));
     return new UnitSlots(homes.slots, standbys.slots);
   }
 
@@ -155,6 +163,10 @@ public final class UnitPlanner {
   }
 
   private void assignHomes(int[][] holders) {
+    if (Arrays.stream(holders).allMatch(slots -> slots.length == 0)) {
+      assignRanges();
+      return;
+    }
     assignFirstHolders(holders);
     if (!areHomesBalanced()) {
       moveSurplusToHolders(holders);
@@ -223,11 +235,15 @@ public final class UnitPlanner {
         : findMinimum(candidates, homes.getRelativeLoads(unit));
   }
 
-  private void assignStandbys(int[][] holders, boolean keepsGroups) {
+  private int[][] listStandbyCandidates(boolean keepsGroups) {
     int[][] candidatesByHome = new int[workers.size()][];
     for (int home : usableSlots) {
       candidatesByHome[home] = listStandbyCandidates(home, keepsGroups);
     }
+    return candidatesByHome;
+  }
+
+  private void assignStandbys(int[][] holders, int[][] candidatesByHome) {
     int[][] pairCounts = new int[workers.size()][workers.size()];
     for (int unit = 0; unit < weights.length; unit++) {
       int home = homes.slots[unit];
@@ -278,7 +294,7 @@ public final class UnitPlanner {
     return candidates.length > 0 ? candidates : listStandbyCandidates(home, false);
   }
 
-  private static int findMinimum(int[] slots, IntToDoubleFunction cost) {
+  static int findMinimum(int[] slots, IntToDoubleFunction cost) {
     int bestSlot = slots[0];
     double bestCost = Double.POSITIVE_INFINITY;
     for (int slot : slots) {

@@ -21,9 +21,6 @@ public final class IterationMemory {
   /** The two relays have a position and an encoded target each, and one has an accumulator. */
   private static final int RELAY_BYTES_PER_FAR_ROW = 19;
 
-  /** Fewer workers form one group, which has no relays. */
-  private static final int MIN_RELAYING_WORKER_COUNT = 32;
-
   /** A near offset. Sweeps read neither out-degrees nor ids. */
   private static final int MAPPED_BYTES_PER_VERTEX = 4;
 
@@ -45,8 +42,10 @@ public final class IterationMemory {
     return vertexCount * HEAP_BYTES_PER_VERTEX + farRowCount * HEAP_BYTES_PER_FAR_ROW;
   }
 
-  /** Returns the heap that {@code workerCount} workers need in addition, for their relays. */
-  public static long estimateRelayBytes(long farRowCount, int workerCount) {
-    return workerCount < MIN_RELAYING_WORKER_COUNT ? 0 : farRowCount * RELAY_BYTES_PER_FAR_ROW;
+  /**
+   * Returns the heap that the relays between {@code groupCount} groups of workers need in addition.
+   */
+  public static long estimateRelayBytes(long farRowCount, int groupCount) {
+    return groupCount <= 1 ? 0 : farRowCount * RELAY_BYTES_PER_FAR_ROW;
   }
 }

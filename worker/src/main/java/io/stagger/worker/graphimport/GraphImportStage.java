@@ -6,6 +6,7 @@ import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.storage.BlockClient;
+import io.stagger.transport.grid.UnitMemory;
 import io.stagger.transport.grid.UnitSlots;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.CommitKind;
@@ -13,6 +14,7 @@ import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.dataset.BuiltBlockCache;
@@ -166,7 +168,7 @@ public final class GraphImportStage extends PipelineStage {
   }
 
   @Override
-  Manifest.Builder describeResult(Step.Completion completion) {
+  Manifest.Builder describeResult(Step.Completion completion, List<ManifestEntry> entries) {
     long vertexCount = getCount(completion.metrics(), "vertexCount");
     if (vertexCount == 0) {
       throw StaggerException.invalidInput(
@@ -183,12 +185,28 @@ public final class GraphImportStage extends PipelineStage {
     if (rows.getBadRowCount() > 0) {
       summary.putMetrics("badRowCount", (double) rows.getBadRowCount());
     }
-    return Manifest.newBuilder()
-        .setMetadata(ByteString.copyFrom(completion.metadata()))
-        .setPartitionCount(
-            StoredGraphMetadata.decode(ByteBuffer.wrap(completion.metadata())).getUnitCount())
-        .setSummary(summary)
-        .setEstimate(estimateIteration(completion.metrics()));
+    StoredGraphMetadata graph = StoredGraphMetadata.decode(ByteBuffer.wrap(completion.metadata()));
+    ResourceEstimate estimate = estimateIteration(completion.metrics());
+    long[] rowBytes =
+        UnitMemory.divideBytes(
+            estimate.getMemoryBytes() - IterationMemory.estimateHeapBytes(vertexCount, 0),
+            completion.rowWorkByUnit());
+    Manifest.Builder manifest =
+        Manifest.newBuilder()
+            .setMetadata(ByteString.copyFrom(completion.metadata()))
+            .setPartitionCount(graph.getUnitCount())
+            .setSummary(summary)
+            .setEstimate(estimate);
+    for (ManifestEntry entry : entries) {
+      int unit = entry.getPartitions(0);
+      int unitVertexCount = graph.getUnitVertexCount(unit);
+      manifest.addEntries(
+          entry.toBuilder()
+              .setVertexCount(unitVertexCount)
+              .setMemoryBytes(
+                  IterationMemory.estimateHeapBytes(unitVertexCount, 0) + rowBytes[unit]));
+    }
+    return manifest;
   }
 
   /** Edges need no memory, but are swept faster from it. */
@@ -196,7 +214,8 @@ public final class GraphImportStage extends PipelineStage {
     long vertexCount = getCount(metrics, "vertexCount");
     long farRowCount = getCount(metrics, "farRowCount");
     long relayBytes =
-        IterationMemory.estimateRelayBytes(farRowCount, context.getAssignment().getMembersCount());
+        IterationMemory.estimateRelayBytes(
+            farRowCount, context.getAssignment().getGrid().getGroupSizesCount());
     return ResourceEstimate.newBuilder()
         .setMemoryBytes(relayBytes + IterationMemory.estimateHeapBytes(vertexCount, farRowCount))
         .setPreferredMemoryBytes(

@@ -82,8 +82,8 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
   /** Runs on any thread. */
   abstract CheckedPhase createFirstPhase(InputListing listing, List<SplitTable.Split> splits);
 
-  /** Returns the final manifest without its sequence and entries. */
-  abstract Manifest.Builder describeResult(Step.Completion completion);
+  /** Returns the final manifest without its sequence. {@code entries} are ordered by unit. */
+  abstract Manifest.Builder describeResult(Step.Completion completion, List<ManifestEntry> entries);
 
   final InputListing getListing() {
     return Objects.requireNonNull(plan).firstPhase.listing();
@@ -181,10 +181,7 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
             .thenComparing(ManifestEntry::getRole));
     context.commit(
         CommitKind.COMMIT_KIND_FINAL,
-        describeResult(completion)
-            .setSequence(PipelineNode.FINAL_SEQUENCE)
-            .addAllEntries(entries)
-            .build(),
+        describeResult(completion, entries).setSequence(PipelineNode.FINAL_SEQUENCE).build(),
         isCommitted -> {
           if (!isCommitted) {
             onRejected.run();

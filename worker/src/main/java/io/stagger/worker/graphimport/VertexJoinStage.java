@@ -5,6 +5,7 @@ import io.stagger.formats.edge.RowShape;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.dataset.StoredGraphMetadata;
 import io.stagger.worker.graphimport.join.JoinPlan;
@@ -138,8 +139,9 @@ public final class VertexJoinStage extends PipelineStage {
   public void onStepScheduled(Step step) {}
 
   @Override
-  Manifest.Builder describeResult(Step.Completion completion) {
+  Manifest.Builder describeResult(Step.Completion completion, List<ManifestEntry> entries) {
     return Manifest.newBuilder()
+        .addAllEntries(entries)
         .setPartitionCount(dataset.getPartitionCount())
         .setSummary(JobSummary.newBuilder().putAllMetrics(completion.metrics()));
   }

@@ -12,7 +12,7 @@ class IterationMemoryTest {
 
     long byteCount =
         IterationMemory.estimateBytes(5_000_000_000L, edgeCount, farRowCount, false)
-            + IterationMemory.estimateRelayBytes(farRowCount, 250);
+            + IterationMemory.estimateRelayBytes(farRowCount, 16);
 
     // A block alone has more than 2 bytes an edge, and the vertex state as much again.
     assertThat(byteCount).isBetween(4 * edgeCount, (edgeCount / 64_000_000) << 30);
@@ -20,7 +20,7 @@ class IterationMemoryTest {
 
   @Test
   void onlySeveralGroupsNeedRelays() {
-    assertThat(IterationMemory.estimateRelayBytes(1000, 31)).isZero();
-    assertThat(IterationMemory.estimateRelayBytes(1000, 32)).isPositive();
+    assertThat(IterationMemory.estimateRelayBytes(1000, 1)).isZero();
+    assertThat(IterationMemory.estimateRelayBytes(1000, 2)).isPositive();
   }
 }

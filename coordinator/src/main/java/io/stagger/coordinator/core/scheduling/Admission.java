@@ -10,9 +10,9 @@ import io.stagger.coordinator.core.repair.CopyPlanner;
 import io.stagger.coordinator.core.repair.DiskSpace;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.JobStage;
-import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.JobRecord;
-import io.stagger.storage.BlockClient;
+import io.stagger.transport.grid.UnitMemory;
+import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
@@ -44,7 +44,7 @@ public final class Admission {
 
   private final Term term;
   private final WorkerSessions sessions;
-  private final OutOfMemoryPolicy outOfMemory = new OutOfMemoryPolicy();
+  private final OutOfMemoryPolicy outOfMemory;
 
   /** The newest reservations, whose log entries may still be in flight. */
   private final Map<String, ResourceEstimate> reservationsByJob = new HashMap<>();
@@ -68,6 +68,7 @@ public final class Admission {
   public Admission(Term term, WorkerSessions sessions) {
     this.term = term;
     this.sessions = sessions;
+    outOfMemory = new OutOfMemoryPolicy(new FullDiskPolicy(term.getState(), sessions));
   }
 
   void retainJobs(Collection<String> jobIds) {
@@ -118,6 +119,15 @@ public final class Admission {
       long diskBytes = DiskSpace.estimateMinResultBytes(spec, dataset);
       String shortage =
           findShortage(dataset.getEstimate().toBuilder().setDiskBytes(diskBytes).build(), workers);
+      if (shortage == null
+          && term.getState().getDataset(spec.getDatasetName()).getKind()
+              == DatasetKind.DATASET_KIND_GRAPH) {
+        // The import has left room for one failure. A cluster that has since shrunk is using it.
+        shortage =
+            findRecoveryShortage(dataset.getEstimate(), workers) != null
+                ? findShareShortage(spec, dataset, workers)
+                : findGraphShortage(spec, dataset, workers);
+      }
       if (shortage != null) {
         throw new StaggerException(ErrorCode.REFUSED, shortage);
       }
@@ -287,21 +297,37 @@ public final class Admission {
     return neededBytes <= space.computeUsableBytes() ? null : space.describeShortage(neededBytes);
   }
 
+  /**
+   * Returns why the job of {@code spec} on the graph {@code dataset} does not fit on each of {@code
+   * workers}, also after the loss of a failure domain, or null.
+   */
+  @Nullable String findGraphShortage(JobSpec spec, Manifest dataset, List<WorkerInfo> workers) {
+    String shortage = findRecoveryShortage(UnitMemory.estimateResources(spec, dataset), workers);
+    if (shortage == null) {
+      shortage = findShareShortage(spec, dataset, workers);
+    }
+    List<WorkerInfo> survivors = GraphAdmission.omitLargestDomain(workers);
+    if (shortage != null || survivors.equals(workers)) {
+      return shortage;
+    }
+    shortage = findShareShortage(spec, dataset, survivors);
+    return shortage == null ? null : "after the loss of one failure domain, " + shortage;
+  }
+
+  private @Nullable String findShareShortage(
+      JobSpec spec, Manifest dataset, List<WorkerInfo> workers) {
+    String shortage =
+        findMemoryShortage(UnitMemory.estimateResources(spec, dataset).getMemoryBytes(), workers);
+    return shortage != null
+        ? shortage
+        : GraphAdmission.findShareShortage(term.getState().getBlocks(), spec, dataset, workers);
+  }
+
   /** Returns why the partitions of {@code estimate} leave no room for a lost domain's, or null. */
   @Nullable String findRecoveryShortage(ResourceEstimate estimate, List<WorkerInfo> workers) {
-    Map<String, List<WorkerInfo>> workersByDomain =
-        workers.stream().collect(Collectors.groupingBy(WorkerInfo::getFailureDomain));
-    // With the least number of domains, a job waits for a lost one and takes over nothing.
-    if (workersByDomain.size() <= BlockClient.DURABLE_COPY_COUNT) {
-      return null;
-    }
-    long capacityBytes =
-        computeMemoryCapacity(workers)
-            - workersByDomain.values().stream()
-                .mapToLong(WorkerTable::computeMemoryCapacity)
-                .max()
-                .orElseThrow();
-    return estimate.getMemoryBytes() <= capacityBytes
+    List<WorkerInfo> survivors = GraphAdmission.omitLargestDomain(workers);
+    long capacityBytes = computeMemoryCapacity(survivors);
+    return survivors.equals(workers) || estimate.getMemoryBytes() <= capacityBytes
         ? null
         : "the job needs about %s of memory, but its %d workers have %s after the loss of one failure domain; %s"
             .formatted(
@@ -390,6 +416,7 @@ public final class Admission {
       return computeMemoryCapacity(workers);
     }
     return Math.max(estimate.getMemoryBytes(), estimate.getPreferredMemoryBytes())
+        + UnitMemory.estimateJobBytes(job.getSpec(), JobStage.getLastStage(job).getSource())
         + workers.size() * job.getModelBytes();
   }
 

@@ -167,6 +167,7 @@ final class AttemptScheduler {
             .setJobId(job.getId())
             .setKind(stage.getKind())
             .setDisablesReassignment(outOfMemory.isIsolated(job))
+            .setOutOfMemoryCount(outOfMemory.countExhaustions(job))
             .setAllowsSingleDomain(
                 !failingWorkers.isEmpty()
                     || FailureDomainProbe.getMinDomainCount(job.getSpec()) == 1)

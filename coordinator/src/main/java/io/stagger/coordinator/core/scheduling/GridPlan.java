@@ -3,13 +3,16 @@ package io.stagger.coordinator.core.scheduling;
 import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.transport.grid.MemoryBalancer;
 import io.stagger.transport.grid.SlotLayout;
+import io.stagger.transport.grid.UnitMemory;
 import io.stagger.transport.grid.UnitPlanner;
 import io.stagger.transport.grid.UnitSlots;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.Grid;
 import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
@@ -34,9 +37,25 @@ record GridPlan(List<WorkerInfo> workers, Grid grid, List<BlockRef> unitBlocks) 
    */
   static GridPlan planGrid(
       BlockTable blocks, JobStage stage, Collection<WorkerInfo> members, boolean followsMemory) {
-    JobSpec spec = stage.job().getSpec();
+    return planGrid(
+        blocks,
+        stage.job().getSpec(),
+        stage.getSource(),
+        stage.job().getModelBytes(),
+        members,
+        followsMemory);
+  }
+
+  /** Plans the grid of a job whose stage may not exist yet. */
+  static GridPlan planGrid(
+      BlockTable blocks,
+      JobSpec spec,
+      Manifest dataset,
+      long modelBytes,
+      Collection<WorkerInfo> members,
+      boolean followsMemory) {
     boolean isGraph = spec.getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH;
-    List<BlockRef> unitBlocks = BlockTable.listUnitBlocks(stage.getSource());
+    List<BlockRef> unitBlocks = BlockTable.listUnitBlocks(dataset);
     List<List<WorkerInfo>> holders = unitBlocks.stream().map(blocks::listLiveHolders).toList();
     List<WorkerInfo> workers = members.stream().sorted(WorkerTable.ATTEMPT_ORDER).toList();
     int groupSize = getGroupSize(spec, members.size());
@@ -55,22 +74,34 @@ record GridPlan(List<WorkerInfo> workers, Grid grid, List<BlockRef> unitBlocks) 
                     .mapToInt(slot -> slot)
                     .toArray())
             .toArray(int[][]::new);
-    SlotLayout capacities = subtractModel(layout, stage.job().getModelBytes());
+    SlotLayout capacities = subtractModel(layout, modelBytes);
     long capacityBytes = WorkerTable.computeMemoryCapacity(capacities.workers());
-    ResourceEstimate estimate = stage.getSource().getEstimate();
+    ResourceEstimate estimate = UnitMemory.estimateResources(spec, dataset);
     long preferredBytes =
         estimate.getPreferredMemoryBytes() <= capacityBytes
             ? estimate.getPreferredMemoryBytes()
             : 0;
     long memoryBytes =
         followsMemory ? capacityBytes : Math.max(estimate.getMemoryBytes(), preferredBytes);
-    UnitSlots units =
+    UnitPlanner planner =
         new UnitPlanner(
-                capacities,
-                _ -> true,
-                unitBlocks.stream().mapToLong(BlockRef::getLength).toArray(),
-                memoryBytes)
-            .planUnits(holderSlots, /* keepsGroups= */ isGraph);
+            capacities,
+            _ -> true,
+            unitBlocks.stream().mapToLong(BlockRef::getLength).toArray(),
+            memoryBytes);
+    UnitSlots units;
+    if (isGraph) {
+      units =
+          planner.planGraphUnits(
+              holderSlots,
+              new MemoryBalancer(
+                  layout.workers(),
+                  UnitMemory.listUnitBytes(spec, dataset),
+                  GraphAdmission.computeMaxHomeFill(
+                      workers, estimate.getMemoryBytes(), followsMemory)));
+    } else {
+      units = planner.planUnits(holderSlots, /* keepsGroups= */ false);
+    }
     Grid.Builder grid = Grid.newBuilder().addAllGroupSizes(layout.groupSizes());
     IntStream.of(units.homes()).forEach(grid::addHomeSlots);
     IntStream.of(units.standbys()).forEach(grid::addStandbySlots);

@@ -20,9 +20,23 @@ final class HaltTracker {
   private static final int MAX_ATTEMPT_COUNT = 64;
 
   /** An attempt in which a worker ran out of memory, after {@code epoch} placement changes. */
-  record Exhaustion(long attemptId, int epoch, List<WorkerInfo> members) {}
+  record Exhaustion(Attempt attempt, int epoch) {}
 
-  private record Attempt(StageKind kind, List<WorkerInfo> members) {}
+  /**
+   * @param outOfMemoryCount how many attempts of the job had run out of memory before its start
+   * @param hasProgress whether it has committed a round
+   */
+  record Attempt(
+      StageKind kind, int outOfMemoryCount, boolean hasProgress, List<WorkerInfo> members) {
+    Attempt(JobStage stage, List<WorkerInfo> members) {
+      this(
+          stage.getKind(),
+          stage.getAssignment().getOutOfMemoryCount(),
+          stage.getKind() == StageKind.STAGE_KIND_ITERATE
+              && stage.getAttempt().getNextSequence() > 0,
+          members);
+    }
+  }
 
   private final NavigableMap<Long, Attempt> attemptsById = new TreeMap<>();
   private final Map<StageKind, List<Exhaustion>> haltsByStage = new HashMap<>();
@@ -30,18 +44,13 @@ final class HaltTracker {
   void recordRunningAttempts(JobRecord job) {
     for (JobStage stage : JobStage.listStages(job)) {
       if (stage.isRunning()) {
-        attemptsById.putIfAbsent(
-            stage.getAttemptId(),
-            new Attempt(stage.getKind(), stage.getAssignment().getMembersList()));
+        attemptsById.put(
+            stage.getAttemptId(), new Attempt(stage, stage.getAssignment().getMembersList()));
       }
     }
     while (attemptsById.size() > MAX_ATTEMPT_COUNT) {
       attemptsById.pollFirstEntry();
     }
-  }
-
-  long getLastAttemptId() {
-    return attemptsById.lastKey();
   }
 
   void recordReport(HaltReport report) {
@@ -52,7 +61,7 @@ final class HaltTracker {
           if (attempt != null) {
             haltsByStage
                 .computeIfAbsent(attempt.kind(), _ -> new ArrayList<>())
-                .add(new Exhaustion(attemptId, epoch, attempt.members()));
+                .add(new Exhaustion(attempt, epoch));
           }
         });
   }

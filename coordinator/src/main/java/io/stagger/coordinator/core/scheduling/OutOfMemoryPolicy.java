@@ -4,10 +4,12 @@ import static io.stagger.coordinator.metadata.WorkerTable.computeMemoryCapacity;
 import static io.stagger.coordinator.metadata.WorkerTable.countFailureDomains;
 
 import io.stagger.coordinator.core.repair.DiskSpace;
+import io.stagger.coordinator.core.scheduling.HaltTracker.Attempt;
 import io.stagger.coordinator.core.scheduling.HaltTracker.Exhaustion;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.storage.BlockClient;
+import io.stagger.transport.grid.UnitMemory;
 import io.stagger.transport.proto.HaltReport;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * {@link OutOfMemoryError} (see journal/out-of-memory.md):
  *
  * <ol>
- *   <li>The job is <em>isolated</em>: it restarts alone on the cluster, without reassignment.
+ *   <li>The job is <em>isolated</em>: it restarts alone on the cluster, without reassignment, with
+ *       half as many tasks at once, and with its memory spread evenly.
  *   <li>If it runs out of memory again, it is <em>suspended</em>: it waits for more memory, and
  *       later jobs run meanwhile.
  *   <li>It fails instead if it is not accepted, or if it is an export or a user's jar on a cluster
@@ -34,17 +37,21 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>A halt on an exhausted heap counts as such an error, once the restarted worker reports it and
- * the stage needs a new attempt. A new leader learns these states by running the job.
+ * the stage needs a new attempt. A new leader keeps the isolation, and learns a suspension by
+ * running the job once.
  */
 public final class OutOfMemoryPolicy {
   /** Of the mean. A job that lacks memory runs without smaller workers. */
   private static final double MIN_MEMORY_FRACTION = 0.1;
 
+  /** After this many errors, one that follows a takeover suspends a job that has no progress. */
+  private static final int MAX_TAKEOVER_ERROR_COUNT = 3;
+
   private static final class JobMemory {
     private final HaltTracker halts = new HaltTracker();
 
-    /** Null until the job is isolated, and then the last attempt that started before that. */
-    private @Nullable Long lastSharedAttemptId;
+    /** The attempts that have run out of memory. The job's record has it from its next attempt. */
+    private int exhaustionCount;
 
     /** The members of the isolated attempt that ran out of memory, until the job resumes. */
     private List<WorkerInfo> failedWorkers = List.of();
@@ -59,6 +66,12 @@ public final class OutOfMemoryPolicy {
 
   /** The processes that have replaced one that halted on an exhausted heap, by node id. */
   private final Map<String, Long> successorIncarnations = new HashMap<>();
+
+  private final FullDiskPolicy fullDisks;
+
+  OutOfMemoryPolicy(FullDiskPolicy fullDisks) {
+    this.fullDisks = fullDisks;
+  }
 
   void retainJobs(Collection<String> jobIds) {
     memoryByJob.keySet().retainAll(jobIds);
@@ -82,40 +95,42 @@ public final class OutOfMemoryPolicy {
       // The restart that delivered the report may have added memory.
       isDeferred &=
           tryDeferExhaustion(stage.job(), halt)
-              || computeMemoryCapacity(workers) > computeMemoryCapacity(halt.members());
+              || computeMemoryCapacity(workers) > computeMemoryCapacity(halt.attempt().members());
     }
     return isDeferred;
   }
 
   /** Returns false if the error in the running attempt of {@code stage} is final. */
   boolean tryDeferError(JobStage stage) {
-    recordRunningAttempts(stage.job());
     return tryDeferExhaustion(
         stage.job(),
         new Exhaustion(
-            stage.getAttemptId(), stage.getAttempt().getChangesCount(), stage.listLiveWorkers()));
+            new Attempt(stage, stage.listLiveWorkers()), stage.getAttempt().getChangesCount()));
   }
 
   private boolean tryDeferExhaustion(JobRecord job, Exhaustion exhaustion) {
     JobMemory memory = getMemory(job);
-    if (memory.lastSharedAttemptId == null) {
-      memory.lastSharedAttemptId = memory.halts.getLastAttemptId();
-    }
+    Attempt attempt = exhaustion.attempt();
+    memory.exhaustionCount = Math.max(memory.exhaustionCount, attempt.outOfMemoryCount() + 1);
     // A new attempt spreads a lost worker's partitions more evenly than its takeover did.
-    if (exhaustion.attemptId() <= memory.lastSharedAttemptId || exhaustion.epoch() > 0) {
+    boolean followsTakeover = exhaustion.epoch() > 0;
+    if (attempt.outOfMemoryCount() == 0
+        || (followsTakeover
+            && (attempt.hasProgress() || attempt.outOfMemoryCount() < MAX_TAKEOVER_ERROR_COUNT))) {
       return true;
     }
-    long capacityBytes = computeMemoryCapacity(exhaustion.members());
+    long capacityBytes = computeMemoryCapacity(attempt.members());
     boolean isBuiltIn = !job.getSpec().hasExport() && !job.getSpec().containsAttachments("jar");
     boolean hasShrunk =
-        capacityBytes
-            < Math.max(job.getSubmitCapacityBytes(), job.getReservation().getMemoryBytes());
+        followsTakeover
+            || capacityBytes
+                < Math.max(job.getSubmitCapacityBytes(), job.getReservation().getMemoryBytes());
     if (!job.getAccepted() || !(isBuiltIn || hasShrunk)) {
       return false;
     }
     // The survivors of a halt may have failed too, which says less than the failure of all.
     if (capacityBytes >= computeMemoryCapacity(memory.failedWorkers)) {
-      memory.failedWorkers = exhaustion.members();
+      memory.failedWorkers = attempt.members();
     }
     memory.isSuspended = true;
     return true;
@@ -127,7 +142,11 @@ public final class OutOfMemoryPolicy {
   }
 
   boolean isIsolated(JobRecord job) {
-    return getMemory(job).lastSharedAttemptId != null;
+    return countExhaustions(job) > 0;
+  }
+
+  int countExhaustions(JobRecord job) {
+    return Math.max(getMemory(job).exhaustionCount, job.getOutOfMemoryCount());
   }
 
   boolean isSuspended(JobRecord job) {
@@ -142,6 +161,7 @@ public final class OutOfMemoryPolicy {
     JobMemory memory = getMemory(stage.job());
     List<WorkerInfo> eligible =
         workers.stream().filter(worker -> findModelShortage(memory, worker) == null).toList();
+    eligible = fullDisks.selectWorkers(stage.job().getSpec(), stage.getSource(), eligible);
     return lacksMemory(stage, eligible) ? omitSmallWorkers(eligible) : eligible;
   }
 
@@ -208,7 +228,8 @@ public final class OutOfMemoryPolicy {
 
   private boolean lacksMemory(JobStage stage, List<WorkerInfo> workers) {
     return isIsolated(stage.job())
-        || stage.getSource().getEstimate().getMemoryBytes() > computeMemoryCapacity(workers);
+        || UnitMemory.estimateResources(stage.job().getSpec(), stage.getSource()).getMemoryBytes()
+            > computeMemoryCapacity(workers);
   }
 
   /** A worker needs some memory besides its share, which a very small one may lack. */

@@ -8,8 +8,11 @@ import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.SlotChange;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.storage.BlockClient;
+import io.stagger.transport.grid.MemoryBalancer;
 import io.stagger.transport.grid.SlotTable;
+import io.stagger.transport.grid.UnitMemory;
 import io.stagger.transport.grid.UnitSlots;
+import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.SlotBinding;
 import io.stagger.transport.proto.WorkerInfo;
@@ -163,6 +166,15 @@ final class SlotBinder {
       return true;
     }
     List<Integer> homes = stage.getAssignment().getGrid().getHomeSlotsList();
+    if (stage.job().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH
+        && !homes.isEmpty()) {
+      long[] slotBytes =
+          MemoryBalancer.computeSlotBytes(
+              stage.getUnitSlots(),
+              UnitMemory.listUnitBytes(stage.job().getSpec(), stage.getSource()),
+              stage.getAssignment().getMembersCount());
+      return joiner.getMemoryBytes() >= slotBytes[slot];
+    }
     double share =
         homes.isEmpty()
             ? 1.0 / stage.getAssignment().getMembersCount()

@@ -189,7 +189,10 @@ class AdmissionTest {
 
   private JobStage startImport(JobRecord job) {
     StartAttempt.Builder start =
-        StartAttempt.newBuilder().setJobId(job.getId()).setKind(StageKind.STAGE_KIND_IMPORT);
+        StartAttempt.newBuilder()
+            .setJobId(job.getId())
+            .setKind(StageKind.STAGE_KIND_IMPORT)
+            .setOutOfMemoryCount(admission.getOutOfMemoryPolicy().countExhaustions(job));
     applyEntry(LogEntry.newBuilder().setStartAttempt(start));
     return new JobStage(state.getJobs().getJob(job.getId()), 0);
   }

@@ -105,7 +105,8 @@ final class BuildPhase implements Phase {
             settings.textIds(),
             settings.weighted(),
             settings.undirected());
-    return new Step.Completion(metadata.encode().array(), Map.copyOf(finalMetrics));
+    return new Step.Completion(
+        metadata.encode().array(), Map.copyOf(finalMetrics), cut.rowWorkByUnit());
   }
 
   @Override

@@ -224,38 +224,48 @@ final class ResolvePhase implements Phase {
     }
   }
 
+  /** Returns the work of a vertex without its edges and rows. */
+  private static long computeOwnWork(IdPool pool, long id) {
+    return (long) PipelineOptions.VERTEX_WORK
+        + pool.getTextLength(id) / PipelineOptions.TEXT_BYTES_PER_WORK;
+  }
+
   private long[] computeVertexWork(IdPool pool, long[] ids, int[] receivedCounts) {
     long[] work = new long[ids.length];
     for (int vertex = 0; vertex < ids.length; vertex++) {
       work[vertex] =
-          PipelineOptions.VERTEX_WORK
-              + pool.getTextLength(ids[vertex]) / PipelineOptions.TEXT_BYTES_PER_WORK
+          computeOwnWork(pool, ids[vertex])
               + plan.options().computeRowWork(0, receivedCounts[vertex]);
     }
     return work;
   }
 
-  /** Returns two arrays with each slice's vertex count and work. */
+  /** Returns three arrays with each slice's vertex count, its work, and that of its rows. */
   private byte[] writeSlices(
       IdPool pool, long[] ids, int[] degrees, long[] work, TaskContext context) {
     PieceWriter writer = new PieceWriter();
     IntArrayList vertexCounts = new IntArrayList();
     LongArrayList workBySlice = new LongArrayList();
+    LongArrayList rowWorkBySlice = new LongArrayList();
     for (int start = 0, end = 0; start < ids.length; start = end) {
       long workSum = 0;
+      long vertexWork = 0;
       int edgeCount = 0;
       do {
         workSum += work[end];
+        vertexWork += computeOwnWork(pool, ids[end]);
         edgeCount += degrees[end++];
       } while (end < ids.length && workSum + work[end] <= sliceWork);
       pool.writeIds(ids, start, end, writer.writeNumber(end - start));
       writer.writeNumber(edgeCount).flushPiece(context, SLICES, vertexCounts.size());
       vertexCounts.add(end - start);
       workBySlice.add(workSum);
+      rowWorkBySlice.add(workSum - vertexWork - edgeCount);
     }
     return writer
         .writeIntArray(vertexCounts.toIntArray())
         .writeLongArray(workBySlice.toLongArray())
+        .writeLongArray(rowWorkBySlice.toLongArray())
         .toByteArray();
   }
 }

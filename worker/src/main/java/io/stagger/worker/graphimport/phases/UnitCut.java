@@ -14,8 +14,14 @@ import java.util.List;
  * the start of each unit, and one for the end of the last.
  *
  * @param firstSlices the index of the slice within its range
+ * @param rowWorkByUnit the part of {@code workByUnit} that is for sent and received rows
  */
-record UnitCut(long[] firstVertices, int[] firstRanges, int[] firstSlices, long[] workByUnit) {
+record UnitCut(
+    long[] firstVertices,
+    int[] firstRanges,
+    int[] firstSlices,
+    long[] workByUnit,
+    long[] rowWorkByUnit) {
   /**
    * Gives each slice to the one of {@code shareCount} equal shares of the work that has its middle.
    * A share without a slice, beside a vertex with very many edges, becomes no unit.
@@ -24,11 +30,13 @@ record UnitCut(long[] firstVertices, int[] firstRanges, int[] firstSlices, long[
     List<PieceReader> readers = summaries.stream().map(PieceReader::new).toList();
     List<int[]> vertexCounts = readers.stream().map(PieceReader::readIntArray).toList();
     List<long[]> work = readers.stream().map(PieceReader::readLongArray).toList();
+    List<long[]> rowWork = readers.stream().map(PieceReader::readLongArray).toList();
     double shareWork = (double) work.stream().flatMapToLong(Arrays::stream).sum() / shareCount;
     LongArrayList firstVertices = new LongArrayList();
     IntArrayList firstRanges = new IntArrayList();
     IntArrayList firstSlices = new IntArrayList();
     LongArrayList workByUnit = new LongArrayList();
+    LongArrayList rowWorkByUnit = new LongArrayList();
     long vertex = 0;
     long precedingWork = 0;
     int currentShare = -1;
@@ -41,8 +49,10 @@ record UnitCut(long[] firstVertices, int[] firstRanges, int[] firstSlices, long[
           firstRanges.add(range);
           firstSlices.add(slice);
           workByUnit.add(0);
+          rowWorkByUnit.add(0);
         }
         workByUnit.add(workByUnit.popLong() + work.get(range)[slice]);
+        rowWorkByUnit.add(rowWorkByUnit.popLong() + rowWork.get(range)[slice]);
         vertex += vertexCounts.get(range)[slice];
         precedingWork += work.get(range)[slice];
       }
@@ -54,7 +64,8 @@ record UnitCut(long[] firstVertices, int[] firstRanges, int[] firstSlices, long[
         firstVertices.toLongArray(),
         firstRanges.toIntArray(),
         firstSlices.toIntArray(),
-        workByUnit.toLongArray());
+        workByUnit.toLongArray(),
+        rowWorkByUnit.toLongArray());
   }
 
   static UnitCut decode(byte[] bytes) {
@@ -63,6 +74,7 @@ record UnitCut(long[] firstVertices, int[] firstRanges, int[] firstSlices, long[
         reader.readLongArray(),
         reader.readIntArray(),
         reader.readIntArray(),
+        reader.readLongArray(),
         reader.readLongArray());
   }
 
@@ -72,6 +84,7 @@ record UnitCut(long[] firstVertices, int[] firstRanges, int[] firstSlices, long[
         .writeIntArray(firstRanges)
         .writeIntArray(firstSlices)
         .writeLongArray(workByUnit)
+        .writeLongArray(rowWorkByUnit)
         .toByteArray();
   }
 

@@ -80,6 +80,7 @@ class LargeIndexesTest {
         return new PieceWriter()
             .writeIntArray(new int[] {PADDING_VERTEX_COUNT})
             .writeLongArray(new long[] {(long) PipelineOptions.VERTEX_WORK * PADDING_VERTEX_COUNT})
+            .writeLongArray(new long[1])
             .toByteArray();
       }
       if (phase instanceof BuildPhase && context.getPieces(0).isEmpty()) {
