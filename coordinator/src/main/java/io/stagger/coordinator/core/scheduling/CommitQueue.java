@@ -214,7 +214,9 @@ public final class CommitQueue {
     if (shortage == null
         && !isListing
         && stage.job().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH) {
-      shortage = admission.findRecoveryShortage(estimate, stage.listLiveWorkers());
+      shortage =
+          admission.findGraphShortage(
+              stage.job().getSpec(), request.getManifest(), stage.listLiveWorkers());
     }
     return !refuseIfShort(stage, shortage)
         && monitor.proceedUnlessBlocked(
