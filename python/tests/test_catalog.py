@@ -91,7 +91,9 @@ def create_catalog(location, fields, worker_files=()):
         is_first_page = "parent" in query and "before" not in query
         return [record] if is_first_page or str(location) in query.get("path", ()) else []
 
-    return OutputCatalog(send_request, lambda location: location in worker_files, list, set)
+    return OutputCatalog(
+        send_request, lambda location: location in worker_files, lambda *_: [], set
+    )
 
 
 def create_directory(download, location, generation):
@@ -247,7 +249,7 @@ def test_unrecorded_night_of_an_earlier_release_is_not_skipped(download, tmp_pat
             return len(job_files)
         return parse_qs(urlsplit(url).query)["path"] if "/unrecorded" in url else []
 
-    catalog = OutputCatalog(send_request, job_files.__contains__, lambda _: job_files, set)
+    catalog = OutputCatalog(send_request, job_files.__contains__, lambda *_: job_files, set)
 
     assert catalog.find_latest_output(str(tmp_path), f"{prefix}4").location == str(night)
     with pytest.raises(stagger.StaggerError, match="NOT_FOUND"):
@@ -277,7 +279,7 @@ def test_link_that_leads_back_to_an_earlier_output_is_refused(client, download, 
             (tmp_path / name).mkdir()
             export_on_workers(client, download.job.id, link / "out")
 
-    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*real path"):
+    with pytest.raises(stagger.StaggerError, match=r"INVALID_INPUT.*real path"):
         client.delete_output(link / "out")
-    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*real path"):
+    with pytest.raises(stagger.StaggerError, match=r"INVALID_INPUT.*real path"):
         client.submit_job(stagger.define_kmeans(points, k=2, warm_start=link / "out"))

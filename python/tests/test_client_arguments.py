@@ -1,9 +1,11 @@
 """Warm starts that hold nothing, and arguments that a job cannot use."""
 
 import shutil
+import uuid
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 from test_catalog import export_on_workers
 
@@ -76,3 +78,46 @@ def test_a_parquet_export_extracts_no_native_library(cluster, client, edges, tmp
 
     for node in cluster.run_command("cluster", "status")["nodes"]:
         assert Path(f"/proc/{node['pid']}/maps").read_text().count("snappyjava") == 0
+
+
+def test_centroids_are_refused_for_the_same_columns_in_another_order(client, tmp_path):
+    frame = pd.DataFrame(np.random.default_rng(1).normal(size=(20, 2)), columns=["x", "y"])
+    frame.to_parquet(tmp_path / "first.parquet")
+    frame[["y", "x"]].to_parquet(tmp_path / "second.parquet")
+    first = client.run_job(stagger.define_kmeans(tmp_path / "first.parquet", k=2), tmp_path / "01")
+    export_on_workers(client, first.job.id, tmp_path / "02")
+    shutil.rmtree(tmp_path / "02")
+
+    for request in [
+        stagger.define_assign(tmp_path / "second.parquet", centroids=first),
+        stagger.define_kmeans(tmp_path / "second.parquet", k=2, warm_start=first),
+        stagger.define_kmeans(tmp_path / "second.parquet", k=2, warm_start=tmp_path / "02"),
+    ]:
+        with pytest.raises(stagger.StaggerError, match=r"INVALID_INPUT.*another order"):
+            client.run_job(request, tmp_path / "labels", key=str(uuid.uuid4()))
+        with pytest.raises(stagger.StaggerError, match=r"INVALID_INPUT.*another order"):
+            client.submit_job(request)
+
+    points = stagger.Input(tmp_path / "second.parquet", columns=["x", "y"])
+    labels = client.run_job(stagger.define_assign(points, centroids=first), tmp_path / "labels")
+    assert np.array_equal(labels.read_array("assignments"), first.read_array("assignments"))
+
+
+def test_arrays_of_an_output_on_the_workers_need_every_slice(cluster, client, points, tmp_path):
+    expected = client.run_job(stagger.define_kmeans(points, k=3), tmp_path / "shared")
+    options = ["--output", tmp_path / "sliced", "--output-on-workers", "--output-format=parquet"]
+    cluster.run_command("job", "result", expected.job.id, *options)
+    assert len(stagger.Output(tmp_path / "sliced").read_table("cluster-sizes")) == 3
+    export_on_workers(client, expected.job.id, tmp_path / "arrays")
+    output = stagger.Output(tmp_path / "arrays")
+
+    for name in ("assignments", "cluster-sizes", "initial-centroids"):
+        assert np.array_equal(output.read_array(name), expected.read_array(name))
+    directory = tmp_path / "arrays/assignments"
+    for starts in ([0], [10], [0, 5]):
+        shutil.rmtree(directory)
+        directory.mkdir()
+        for start in starts:
+            np.save(directory / f"part-{start:012}.npy", np.zeros(10, "i4"))
+        with pytest.raises(stagger.StaggerError, match=r"NOT_FOUND.*every machine's parts"):
+            output.read_array("assignments")

@@ -150,9 +150,35 @@ def test_download_on_a_worker_is_no_output_on_the_workers(cluster, client, tmp_p
     (outputs / "02/job.json").write_text("{}")
 
     assert client.find_latest_output(outputs).location == str(outputs / "01")
-    assert client.find_latest_output(disk / "downloads") is None
+    assert client.find_latest_output(disk / "downloads", before="01") is None
+    for _ in ("missing parent", "empty parent"):
+        with pytest.raises(stagger.StaggerError, match=r"UNAVAILABLE.*downloads/01.*this machine"):
+            client.find_latest_output(disk / "downloads", before="02")
+        (tmp_path / "downloads").mkdir(exist_ok=True)
     with pytest.raises(stagger.StaggerError, match=r"NOT_FOUND: warm_start .*downloads/01"):
         client.submit_job(stagger.define_kmeans(points, k=3, warm_start=disk / "downloads/01"))
+
+
+def test_export_succeeds_although_this_machine_lacks_its_directory(cluster, client, tmp_path, disk):
+    np.save(tmp_path / "points.npy", np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
+
+    output = client.run_job(stagger.define_kmeans(tmp_path / "points.npy", k=3), disk / "unmounted")
+
+    assert stagger.Output(cluster.directory.parent / "unmounted").job.id == output.job.id
+    with pytest.raises(stagger.StaggerError, match="NOT_FOUND: only the workers"):
+        output.read_array("centroids")
+
+
+def test_assign_refuses_a_download_that_an_export_has_replaced(cluster, client, tmp_path, disk):
+    points = tmp_path / "points.npy"
+    np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
+    client.run_job(stagger.define_kmeans(points, k=3), tmp_path / "superseded")
+    request = stagger.define_assign(points, centroids=disk / "superseded")
+    client.wait_for_job(client.submit_job(request).id)
+    job_id = export_clusters(cluster, points, disk / "superseded")
+
+    with pytest.raises(stagger.StaggerError, match=f"CONFLICT.*{job_id}"):
+        client.submit_job(request)
 
 
 def test_warm_start_checks_the_shape_of_the_latest_export(cluster, client, tmp_path, disk):

@@ -6,7 +6,7 @@ A record decides the current output at its path. A directory on this machine is 
 import heapq
 import io
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from itertools import groupby
 from pathlib import Path, PurePath
 from typing import Any
@@ -19,7 +19,7 @@ from stagger.errors import StaggerError
 from stagger.locations import S3_SCHEME
 from stagger.outputs import Output, OutputVersion, WorkerOutput, find_whole_output
 from stagger.recovery import JOB_FILE, list_output_names
-from stagger.status import OutputRecord
+from stagger.status import JobStatus, OutputRecord
 from stagger.storage import list_entries, translate_io_errors
 
 PAGE_SIZE = 100
@@ -29,15 +29,15 @@ class OutputCatalog:
     """`send_request` takes a method and a path. Every location must be resolved.
 
     `has_files` returns whether any worker has a file at a location, `list_job_files` the job files
-    that all machines have in the children of a directory, and `list_absent_hosts` those that are
-    down.
+    that all but the given hosts have in the children of a directory, and `list_absent_hosts` the
+    hosts that are down.
     """
 
     def __init__(
         self,
         send_request: Callable[[str, str], Any],
         has_files: Callable[[str], bool],
-        list_job_files: Callable[[str], list[str]],
+        list_job_files: Callable[[str, Collection[str]], list[str]],
         list_absent_hosts: Callable[[], set[str]],
     ) -> None:
         self._send_request = send_request
@@ -77,10 +77,19 @@ class OutputCatalog:
         local_names = sorted(list_output_names(parent, before), reverse=True)
         recorded_names = (PurePath(item.path).name for item in self.list_records(parent, before))
         unrecorded_names = self._list_unrecorded_names(parent, before)
-        names = heapq.merge(local_names, recorded_names, unrecorded_names, reverse=True)
+        hidden_names = self._list_hidden_names(parent, before)
+        names = heapq.merge(
+            local_names, recorded_names, unrecorded_names, hidden_names, reverse=True
+        )
         for name, _ in groupby(names):
-            if output := self._find_complete_output(f"{parent}/{name}"):
+            location = f"{parent}/{name}"
+            if output := self._find_complete_output(location):
                 return output
+            if name in hidden_names and self._find_record(location) is None:
+                raise StaggerError(
+                    "UNAVAILABLE",
+                    f"the workers have {location}, which this machine lacks; mount {parent} here",
+                )
         return None
 
     @translate_io_errors()
@@ -89,6 +98,10 @@ class OutputCatalog:
         if location.startswith(S3_SCHEME) or not Path(location).is_dir() or list_entries(location):
             return False
         return self._find_record(location) is None and not self._is_unrecorded_output(location)
+
+    def find_job(self, location: str) -> JobStatus | None:
+        record = self._find_record(location)
+        return record.job if record else None
 
     def read_centroids(
         self, location: str, local_version: OutputVersion | None, has_local_centroids: bool
@@ -171,7 +184,34 @@ class OutputCatalog:
         """The catalog has only a hash of an unrecorded output's path, so the workers name it."""
         if not self._send_request("GET", "/v1/outputs/unrecorded-count"):
             return []
-        names = {PurePath(file).parent.name for file in self._list_job_files(parent)}
+        return self._list_names(parent, before, ())
+
+    def _list_hidden_names(self, parent: str, before: str | None) -> list[str]:
+        """A missing or empty `parent` may be a shared directory that is not mounted here.
+
+        Every worker has such a directory, so the search needs no host that is down.
+        """
+        if list_entries(parent):
+            return []
+        absent_hosts = self._list_absent_hosts()
+        while True:
+            try:
+                return self._list_names(parent, before, absent_hosts)
+            except StaggerError as error:
+                # A worker may not read `parent`, so that is no shared directory.
+                if error.code == "INVALID_INPUT":
+                    return []
+                if error.code != "REFUSED" or not (
+                    hosts := self._list_absent_hosts() - absent_hosts
+                ):
+                    raise
+                absent_hosts |= hosts
+
+    def _list_names(
+        self, parent: str, before: str | None, absent_hosts: Collection[str]
+    ) -> list[str]:
+        """Return the workers' directories in `parent` that have a job file, in descending order."""
+        names = {PurePath(file).parent.name for file in self._list_job_files(parent, absent_hosts)}
         return sorted((name for name in names if before is None or name < before), reverse=True)
 
     def _is_unrecorded_output(self, location: str) -> bool:

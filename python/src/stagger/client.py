@@ -13,6 +13,11 @@ from typing import Any, ClassVar, Literal
 from urllib.parse import quote
 
 from stagger.catalog import OutputCatalog
+from stagger.centroid_columns import (
+    CENTROID_COLUMNS,
+    compute_column_fingerprint,
+    has_permuted_centroids,
+)
 from stagger.connection import LOG, NOT_ACCEPTED_CODES, LeaderConnection
 from stagger.errors import JobFailedError, StaggerError
 from stagger.fingerprints import (
@@ -41,13 +46,15 @@ from stagger.locations import S3_SCHEME, Location, resolve_location
 from stagger.outputs import (
     LABEL_ALGORITHMS,
     Output,
+    WorkerOutput,
     check_no_generation,
     find_latest_visible_output,
     find_output,
+    find_whole_output,
 )
 from stagger.recovery import find_staged_output
 from stagger.status import JobStatus, OutputRecord
-from stagger.storage import translate_io_errors
+from stagger.storage import list_entries, translate_io_errors
 
 MAX_BLOCK_BYTES = 64 << 20
 # The Java client uses the same size, so that either can repeat a submission of the other.
@@ -179,6 +186,7 @@ class Client:
         check_no_generation(output)
         job = self._get_known_job(job_id)
         _check_has_ranks(job.algorithm, top)
+        self._check_centroid_columns(job)
         return self._export_result(job, output, output_format, overwrite, top)
 
     def find_latest_output(self, parent: Location, *, before: str | None = None) -> Output | None:
@@ -245,6 +253,8 @@ class Client:
         self, request: JobRequest, key: str, deadline_seconds: float, fingerprints: dict[str, str]
     ) -> JobStatus:
         request = self._resolve_centroids(self._skip_empty_warm_start(request))
+        if request.centroid_columns:
+            fingerprints = fingerprints | {CENTROID_COLUMNS: request.centroid_columns}
         body = encode_request(request)
         body |= {"idempotencyKey": key, "deadlineSeconds": deadline_seconds}
         body["fingerprints"] = fingerprints
@@ -284,7 +294,7 @@ class Client:
         return request
 
     def _resolve_centroids(self, request: JobRequest) -> JobRequest:
-        """Replace `init` unless this machine has the current output that it is from."""
+        """Replace the centroids unless this machine has the current output that they are from."""
         if (source := request.init_source) is None:
             return request
         centroids = self._catalog.read_centroids(
@@ -294,7 +304,12 @@ class Client:
             check_centroid_shape(source.local_shape or (), request.parameters["k"])
             return request
         content = encode_centroids(centroids, request.parameters["k"])
-        return replace(request, attachments={**request.attachments, "init": content})
+        name = "centroids" if request.algorithm == "assign" else "init"
+        return replace(
+            request,
+            attachments={**request.attachments, name: content},
+            centroid_columns=compute_column_fingerprint(self._catalog.find_job(source.location)),
+        )
 
     def _attach_or_submit(
         self,
@@ -440,6 +455,8 @@ class Client:
         }
         with _guard_existing_job(job):
             self._run_export(f"{_get_job_path(job.id)}/exports", body)
+            if not location.startswith(S3_SCHEME) and _lacks_output(location):
+                return WorkerOutput(location, job)
             output = Output(location)
         if output.job.id != job.id:
             message = f"job {output.job.id} has replaced the output of job {job.id} in {location}"
@@ -475,7 +492,26 @@ class Client:
         on_progress: ProgressCallback | None,
     ) -> JobStatus:
         """Wait for a job of the caller. A failure of the wait names that job's key."""
-        return self._poll_job(job, condition, on_progress, _guard_existing_job)
+        job = self._poll_job(
+            job,
+            lambda status: condition(status) or has_permuted_centroids(status),
+            on_progress,
+            _guard_existing_job,
+        )
+        self._check_centroid_columns(job)
+        return job
+
+    def _check_centroid_columns(self, job: JobStatus) -> None:
+        """Cancel `job` and raise if its result would be wrong."""
+        if not has_permuted_centroids(job):
+            return
+        with suppress(StaggerError):
+            self.cancel_job(job.id)
+        raise StaggerError(
+            "INVALID_INPUT",
+            f"the points of job {job.id} have the columns of its centroids in another order; pass "
+            "Input(columns=) in the order of 'schemas' in the centroids' job.json, and a new key",
+        )
 
     def _poll_job(
         self,
@@ -498,13 +534,17 @@ class Client:
         """Return whether a worker has a file at `location`. Only False needs every machine."""
         return self._run_listing(location, "absence")["inputFileCount"] > 0
 
-    def _list_job_files(self, parent: str) -> list[str]:
+    def _list_job_files(self, parent: str, absent_hosts: Collection[str] = ()) -> list[str]:
         escaped_parent = re.sub(r"[*?[{\\]", r"[\g<0>]", parent)
-        metrics = self._run_listing(f"{escaped_parent}/*/job.json", "inventory")
+        metrics = self._run_listing(f"{escaped_parent}/*/job.json", "inventory", absent_hosts)
         return [key.removeprefix("file ") for key in metrics if key.startswith("file ")]
 
-    def _run_listing(self, location: str, role: str) -> Mapping[str, float]:
+    def _run_listing(
+        self, location: str, role: str, absent_hosts: Collection[str] = ()
+    ) -> Mapping[str, float]:
         body = {"location": location, "role": role}
+        if absent_hosts:
+            body["acceptLostShards"] = ",".join(sorted(absent_hosts))
         listing = JobStatus.model_validate(self._send_request("POST", "/v1/listings", body))
         return self._poll_job(listing).metrics
 
@@ -530,6 +570,12 @@ def find_latest_output(parent: Location, *, before: str | None = None) -> Output
     if (client or os.environ.get("STAGGER_CLUSTER")) and not parent.startswith(S3_SCHEME):
         return (client or Client()).find_latest_output(parent, before=before)
     return find_latest_visible_output(parent, before)
+
+
+@translate_io_errors()
+def _lacks_output(location: str) -> bool:
+    """Return whether this machine has nothing at `location`, as without the workers' mount."""
+    return not list_entries(location) and find_whole_output(location) is None
 
 
 def _check_has_ranks(algorithm: str | None, top: int | None) -> None:

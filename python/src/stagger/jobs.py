@@ -8,6 +8,7 @@ from typing import Any, Literal
 import numpy as np
 import numpy.typing as npt
 
+from stagger.centroid_columns import compute_column_fingerprint
 from stagger.errors import StaggerError
 from stagger.locations import S3_SCHEME, Location, resolve_input_location, resolve_location
 from stagger.outputs import GENERATION_FILE, Output, OutputVersion, find_whole_output
@@ -66,7 +67,8 @@ class JobRequest:
     """A job with the fields of the HTTP API. `attachments` holds contents instead of handles.
 
     `is_init_warm_start` states that the attachment `init` comes from an earlier output.
-    If its path may have a record in the catalog, `init_source` describes it.
+    `init_source` describes the path of `init` or `centroids`, if the catalog may have its record.
+    `centroid_columns` is the fingerprint of the columns of the job that has computed them.
     """
 
     algorithm: str | None
@@ -82,6 +84,7 @@ class JobRequest:
     tuning: Mapping[str, OptionValue] = field(default_factory=dict)
     is_init_warm_start: bool = False
     init_source: CentroidSource | None = None
+    centroid_columns: str | None = field(default=None, repr=False)
 
 
 def define_pagerank(
@@ -127,16 +130,18 @@ def define_kmeans(
 ) -> JobRequest:
     """Describe k-means. `warm_start` is an earlier output directory, or `k` rows of centroids."""
     attachments = {}
-    init_source = None
+    init_source = output = None
     is_init_warm_start = not isinstance(warm_start, np.ndarray)
     if isinstance(warm_start, np.ndarray):
         attachments["init"] = encode_centroids(warm_start, k)
     elif warm_start is not None and (location := resolve_location(warm_start)).startswith(
         S3_SCHEME
     ):
-        attachments["init"] = encode_centroids(Output(location).read_array("centroids"), k)
+        output = Output(location)
+        attachments["init"] = encode_centroids(output.read_array("centroids"), k)
     elif warm_start is not None:
-        init_source, centroids = _read_local_centroids(location)
+        output = find_whole_output(location)
+        init_source, centroids = _read_local_centroids(location, output)
         # The submission checks the shape, unless the catalog replaces these centroids.
         if centroids is not None and centroids.shape[:-1] == (k,):
             attachments["init"] = encode_centroids(centroids, k)
@@ -156,6 +161,7 @@ def define_kmeans(
         attachments=attachments,
         is_init_warm_start=is_init_warm_start,
         init_source=init_source,
+        centroid_columns=compute_column_fingerprint(output.job if output else None),
     )
 
 
@@ -168,6 +174,7 @@ def define_assign(
     distances: bool = False,
 ) -> JobRequest:
     """Describe the labelling of points. `centroids` is a 2-D array or a k-means output."""
+    source = output = None
     if not isinstance(centroids, np.ndarray):
         location = resolve_location(centroids)
         # Only the catalog knows whether this machine has the current generation.
@@ -176,6 +183,8 @@ def define_assign(
             raise StaggerError("INVALID_INPUT", message)
         output = centroids if isinstance(centroids, Output) else Output(location)
         centroids = output.read_array("centroids")
+        if not location.startswith(S3_SCHEME):
+            source = CentroidSource(location, output.read_version(), centroids.shape)
     if centroids.ndim != 2:
         message = f"centroids must have 2 dimensions, but has the shape {centroids.shape}"
         raise StaggerError("INVALID_INPUT", message)
@@ -186,11 +195,14 @@ def define_assign(
         dataset=dataset,
         parameters={"k": len(centroids), "metric": metric, "distances": distances or None},
         attachments={"centroids": encode_centroids(centroids, len(centroids))},
+        init_source=source,
+        centroid_columns=compute_column_fingerprint(output.job if output else None),
     )
 
 
-def _read_local_centroids(location: str) -> tuple[CentroidSource, npt.NDArray[Any] | None]:
-    output = find_whole_output(location)
+def _read_local_centroids(
+    location: str, output: Output | None
+) -> tuple[CentroidSource, npt.NDArray[Any] | None]:
     if output is None:
         return CentroidSource(location), None
     version = output.read_version()

@@ -24,7 +24,10 @@ GENERATION_FILE = "_GENERATION"
 TOP_FILE = "top.tsv"
 # A block must hold a row, whose id of up to 1 MiB doubles if it consists of quotes.
 TSV_BLOCK_BYTES = 4 << 20
-PART_NAME = re.compile(r"(?P<id>part-\d+\.(?P<format>tsv|parquet))(?i:\.(gz|gzip|zst|zstd|bz2))?")
+COMPRESSION_SUFFIX = r"(?i:\.(gz|gzip|zst|zstd|bz2))?"
+PART_NAME = re.compile(r"(?P<id>part-\d+\.(?P<format>tsv|parquet))" + COMPRESSION_SUFFIX)
+SLICE_NAME = re.compile(r"(?P<id>part-\d+\.npy)" + COMPRESSION_SUFFIX)
+CLUSTER_ARRAYS = ("centroids", "cluster-sizes", "initial-centroids")
 LABEL_ALGORITHMS = ("kmeans", "assign")
 CODECS_BY_MAGIC = {
     b"\x1f\x8b": "gzip",
@@ -105,9 +108,32 @@ class Output:
     def read_array(self, name: str) -> npt.NDArray[Any]:
         """Read an array such as `centroids` or `cluster-sizes`."""
         with self._guard_read():
+            has_slices = self.job.algorithm in LABEL_ALGORITHMS
+            if (
+                has_slices
+                and not is_file(f"{self.location}/{name}.npy")
+                and (names := self._list_parts(name, SLICE_NAME))
+            ):
+                return self._read_slices(name, names)
             content = self._read_file(f"{name}.npy")
         array: npt.NDArray[Any] = np.load(io.BytesIO(content))
         return array
+
+    def _read_slices(self, name: str, slice_names: list[str]) -> npt.NDArray[Any]:
+        """Join an array of an output on the workers, whose slices are named by their first rows."""
+        slices: list[npt.NDArray[Any]] = []
+        row_count = 0
+        for slice_name in slice_names:
+            if not slice_name.startswith(f"{name}/part-{row_count:012}."):
+                break
+            try:
+                slices.append(np.load(io.BytesIO(_decompress_part(self._read_file(slice_name)))))
+            except (EOFError, ValueError) as error:
+                message = f"{self.location}/{slice_name} is truncated"
+                raise StaggerError("UNAVAILABLE", message) from error
+            row_count += len(slices[-1])
+        self._check_row_count(name, row_count, is_on_workers=True)
+        return np.concatenate(slices)
 
     @translate_io_errors()
     def read_version(self) -> OutputVersion:
@@ -179,6 +205,8 @@ class Output:
     def _check_row_count(self, name: str, row_count: int, *, is_on_workers: bool) -> None:
         metrics = self.job.metrics
         expected_count = metrics.get("vertexCount", metrics.get("pointCount"))
+        if is_on_workers and self.job.algorithm in LABEL_ALGORITHMS and name in CLUSTER_ARRAYS:
+            expected_count = int(self.job.parameters["k"])
         if is_on_workers and row_count != expected_count:
             raise StaggerError(
                 "NOT_FOUND",
@@ -196,12 +224,12 @@ class Output:
                 f"{expected_count}; a part is missing or truncated",
             )
 
-    def _list_parts(self, name: str) -> list[str]:
+    def _list_parts(self, name: str, pattern: re.Pattern[str] = PART_NAME) -> list[str]:
         entries = list_entries(f"{self.location}/{name}")
         names_by_id: dict[str, str] = {}
         # An interrupted compression leaves both files. The uncompressed one sorts first.
         for base_name in sorted(entry.name for entry in entries if entry.size):
-            if match := PART_NAME.fullmatch(base_name):
+            if match := pattern.fullmatch(base_name):
                 names_by_id.setdefault(match["id"], f"{name}/{base_name}")
         return list(names_by_id.values())
 
