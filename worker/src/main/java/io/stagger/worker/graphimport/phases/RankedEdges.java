@@ -56,7 +56,7 @@ record RankedEdges(List<Piece> pages, long[] sortedIds, int[] numbers, long[] cl
     int[] _ = table.addIds(sortedSources, runs.runCount);
     table.replaceIds(runs.sources, runs.runCount);
     table.replaceIds(runs.targets, runs.getEdgeCount());
-    return table.listIds();
+    return table.takeIds();
   }
 
   private static void replaceNumbers(long[] numbers, int count, int[] replacements) {

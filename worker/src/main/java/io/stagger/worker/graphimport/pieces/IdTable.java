@@ -70,6 +70,12 @@ public final class IdTable {
     return Arrays.copyOfRange(ids, 1, idCount + 1);
   }
 
+  /** As {@link #listIds}, but frees the slots first. The table must not be used afterward. */
+  public long[] takeIds() {
+    slots = IntArrays.EMPTY_ARRAY;
+    return listIds();
+  }
+
   /**
    * A branch-free loop finds the ids that are in their first slot, so that its cache misses
    * overlap. Only the others are probed for. {@code numbers} start at the value at {@code

@@ -74,6 +74,7 @@ final class TaskQueue {
   private final InputFetcher fetcher;
   private final BlockWriter blockWriter;
   private final long maxLoadedBytes;
+  private final long maxRunningBytes;
   private final ReportBuffer reporter;
   private final List<Entry> entries = new ArrayList<>();
   private final List<Load> loads = new ArrayList<>();
@@ -101,6 +102,7 @@ final class TaskQueue {
     this.fetcher = fetcher;
     this.blockWriter = blockWriter;
     this.maxLoadedBytes = maxLoadedBytes;
+    maxRunningBytes = (long) (RUNNING_BYTES_PER_LOADED_BYTE * (double) maxLoadedBytes);
     this.reporter = reporter;
   }
 
@@ -179,9 +181,7 @@ final class TaskQueue {
     long runningBytes = runs.values().stream().mapToLong(Long::longValue).sum();
     return runs.size() < executor.getThreadCount()
         && !blockWriter.isFull()
-        && (runs.isEmpty()
-            || runningBytes + inputBytes
-                <= (long) (RUNNING_BYTES_PER_LOADED_BYTE * (double) maxLoadedBytes));
+        && (runs.isEmpty() || runningBytes + inputBytes <= maxRunningBytes);
   }
 
   /**
@@ -241,7 +241,8 @@ final class TaskQueue {
   }
 
   private void startRun(Entry entry, InputBatch batch) {
-    TaskRun run = new TaskRun(entry.key, entry.ranges, batch, store);
+    TaskRun run =
+        new TaskRun(entry.key, entry.ranges, batch, store, entry.inputBytes > maxRunningBytes);
     entry.state = State.RUNNING;
     entry.run = run;
     runs.put(run, entry.inputBytes);

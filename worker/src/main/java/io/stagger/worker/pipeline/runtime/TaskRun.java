@@ -42,12 +42,20 @@ final class TaskRun implements TaskContext {
   private final List<InputRange> ranges;
   private final InputBatch batch;
   private final OutputStore store;
+  private final boolean isOversized;
   private final OutputWriter writer;
   private final List<List<Piece>> inputs = new ArrayList<>();
   private final List<Block> blocks = new ArrayList<>();
   private volatile boolean isCancelled;
 
-  TaskRun(TaskKey key, List<InputRange> ranges, InputBatch batch, OutputStore store) {
+  /** A task that {@code isOversized} runs alone, and also gets the memory of the stored pieces. */
+  TaskRun(
+      TaskKey key,
+      List<InputRange> ranges,
+      InputBatch batch,
+      OutputStore store,
+      boolean isOversized) {
+    this.isOversized = isOversized;
     this.key = key;
     this.ranges = ranges;
     this.batch = batch;
@@ -67,6 +75,9 @@ final class TaskRun implements TaskContext {
   Outcome runBody(Function<TaskContext, byte[]> body) {
     try (writer) {
       checkCancelled();
+      if (isOversized) {
+        store.revokeMemory();
+      }
       ranges.forEach(range -> inputs.add(batch.collectPieces(range, store)));
       byte[] summary = body.apply(this);
       checkCancelled();
@@ -89,6 +100,7 @@ final class TaskRun implements TaskContext {
       return new SpillFailed(String.valueOf(e.getMessage()));
     } finally {
       inputs.clear();
+      store.restoreMemory();
     }
   }
 

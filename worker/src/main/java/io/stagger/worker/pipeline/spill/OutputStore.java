@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The outputs of one worker's tasks. They stay in memory while that has room, and otherwise go to
@@ -34,6 +35,8 @@ public final class OutputStore implements AutoCloseable {
   private record StoredTask(
       Map<Integer, List<Segment>> segmentsByOutput, Set<Integer> releasedOutputs) {}
 
+  private record StoredSegment(Key task, int output, List<Segment> segments, int index) {}
+
   private final Path directory;
   private final long maxMemoryBytes;
   private final Map<Key, StoredTask> tasks = new HashMap<>();
@@ -42,6 +45,9 @@ public final class OutputStore implements AutoCloseable {
   private long memoryBytes;
   private long spilledBytes;
   private boolean isClosed;
+
+  /** Whether a task needs the memory of the pieces. */
+  private volatile boolean isRevoked;
 
   public OutputStore(Path directory, long maxMemoryBytes) {
     this.directory = directory;
@@ -100,6 +106,54 @@ public final class OutputStore implements AutoCloseable {
     return file == null ? () -> {} : file;
   }
 
+  /**
+   * Moves the pieces to the disk, as far as it has space, and keeps new ones there until {@link
+   * #restoreMemory}. Blocks.
+   */
+  public void revokeMemory() {
+    isRevoked = true;
+    for (StoredSegment stored : listSegmentsInMemory()) {
+      Segment segment = getSegment(stored);
+      if (segment.content() instanceof Segment.InMemory(byte[] bytes)
+          && bytes.length <= measureFreeBytes()) {
+        try {
+          SpillFile file = openFile(new Key(stored.task.phase, stored.output), bytes.length);
+          replaceSegment(
+              stored, Segment.spill(segment.partitions(), segment.offsets(), bytes, file));
+        } catch (IOException _) {
+          // The output has been released, or it stays in memory. The task's own writes report a bad
+          // disk.
+        }
+      }
+    }
+  }
+
+  public void restoreMemory() {
+    isRevoked = false;
+  }
+
+  private synchronized List<StoredSegment> listSegmentsInMemory() {
+    List<StoredSegment> found = new ArrayList<>();
+    tasks.forEach((task, stored) ->
+        stored.segmentsByOutput.forEach((output, segments) ->
+            IntStream.range(0, segments.size())
+                .filter(index -> segments.get(index).getMemoryBytes() > 0)
+                .forEach(index -> found.add(new StoredSegment(task, output, segments, index)))));
+    return found;
+  }
+
+  private synchronized Segment getSegment(StoredSegment stored) {
+    return stored.segments.get(stored.index);
+  }
+
+  /** The memory of an output that was released or replaced meanwhile has been freed already. */
+  private synchronized void replaceSegment(StoredSegment stored, Segment spilled) {
+    StoredTask task = tasks.get(stored.task);
+    if (task != null && stored.segments.equals(task.segmentsByOutput.get(stored.output))) {
+      memoryBytes -= stored.segments.set(stored.index, spilled).getMemoryBytes();
+    }
+  }
+
   @Override
   public void close() throws IOException {
     List<SpillFile> files;
@@ -132,7 +186,7 @@ public final class OutputStore implements AutoCloseable {
   Segment createSegment(int phase, int output, int[] partitions, int[] offsets, byte[] bytes)
       throws IOException {
     int length = offsets[partitions.length];
-    if (tryReserveMemory(length)) {
+    if ((!isRevoked || length > measureFreeBytes()) && tryReserveMemory(length)) {
       return new Segment(partitions, offsets, new Segment.InMemory(Arrays.copyOf(bytes, length)));
     }
     if (length > measureFreeBytes()) {
