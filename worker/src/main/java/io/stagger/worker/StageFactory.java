@@ -33,7 +33,7 @@ public final class StageFactory {
           graph ? new GraphImportStage(context, spillDirectory) : new PointImportStage(context);
       case STAGE_KIND_JOIN -> new VertexJoinStage(context, spillDirectory);
       case STAGE_KIND_ITERATE ->
-          graph ? new FixedPointStage(context) : new ExactRoundStage(context);
+          graph ? new FixedPointStage(context, spillDirectory) : new ExactRoundStage(context);
       case STAGE_KIND_EXPORT -> ExportStage.createStage(context, spillDirectory);
       case STAGE_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("unknown stage kind " + assignment.getKindValue());
