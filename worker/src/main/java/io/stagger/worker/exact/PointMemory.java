@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /**
  * Divides the job memory that the model leaves on this worker. The state of the points comes first.
  * The blocks that the import has cached, without knowing the model, keep only the rest, and the
- * others are mapped from the disk.
+ * others are mapped from the disk. After an {@link OutOfMemoryError}, all are.
  */
 final class PointMemory {
   /** A worker is the standby of as many points as it owns, and may compute those too. */
@@ -47,7 +47,9 @@ final class PointMemory {
             .sum();
     long stateBytes = STATE_COPY_COUNT * ownedRowCount * PointLayout.MIN_STATE_BYTES_PER_POINT;
     long garbageBytes = (modelBytes + stateBytes) / LIVE_BYTES_PER_GARBAGE_BYTE;
-    long maxCachedBytes = Math.max(0, availableBytes - stateBytes - garbageBytes);
+    boolean hasRunOutOfMemory = context.getAssignment().getOutOfMemoryCount() > 0;
+    long maxCachedBytes =
+        hasRunOutOfMemory ? 0 : Math.max(0, availableBytes - stateBytes - garbageBytes);
     long cachedBytes =
         IntStream.range(0, points.getPartitionCount()).mapToLong(this::getCachedBytes).sum();
     boolean isWriting = false;

@@ -91,6 +91,7 @@ final class ExactScenario {
 
   long rebuildMicros = COSTLY_REBUILD_MICROS;
   long encodeStatesMicros = 500;
+  int outOfMemoryCount;
 
   /** Gets the context of each stage before that is created. */
   Consumer<StageContext> contextObserver = _ -> {};
@@ -167,6 +168,7 @@ final class ExactScenario {
         StageAssignment.newBuilder()
             .setKind(StageKind.STAGE_KIND_ITERATE)
             .setSpec(spec)
+            .setOutOfMemoryCount(outOfMemoryCount)
             .setSource(dataset);
     checkpoint.ifPresent(template::setCheckpoint);
     harness.startAttempt(template, ObservedStage::new);

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two workers with about 90 points each, whose model leaves little or much of their memory. */
@@ -24,9 +25,11 @@ class WorkerMemoryTest {
   private static final long TIGHT_BYTES = 3000;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void cachedPointsAreReleasedBeforeTheModelNeedsTheirMemory(boolean isTight) {
+  @CsvSource({"false, 0, false", "true, 0, true", "false, 1, true"})
+  void cachedPointsAreReleasedBeforeTheModelNeedsTheirMemory(
+      boolean isTight, int outOfMemoryCount, boolean isReleased) {
     ExactScenario scenario = createScenario(isTight);
+    scenario.outOfMemoryCount = outOfMemoryCount;
     Map<BlockId, BlockContent> imported = new HashMap<>();
     List<BlockRef> durableBlocks = new ArrayList<>();
     List<StageContext> contexts = new ArrayList<>();
@@ -49,11 +52,11 @@ class WorkerMemoryTest {
     scenario.harness.runUntil(() -> scenario.taskCounts.containsKey("map"));
 
     // The write of a block keeps it in memory too.
-    assertThat(durableBlocks.size() >= 16).isEqualTo(isTight);
+    assertThat(durableBlocks.size() >= 16).isEqualTo(isReleased);
     scenario.finishAndVerify();
     assertThat(contexts.stream().flatMap(context -> context.getJobCache().values().stream()))
         .filteredOn(imported::containsValue)
-        .hasSize(isTight ? 0 : 32);
+        .hasSize(isReleased ? 0 : 32);
   }
 
   @ParameterizedTest
