@@ -188,6 +188,37 @@ class JobArgumentsTest {
   }
 
   @Test
+  void anIdWithTheOtherSignIsUnmatched() throws IOException {
+    writeFile("unsigned.csv", "src,dst\n1,2\n2,18446744073709551615\n");
+    writeFile("signed.csv", "id,rank\n1,0.5\n-1,0.5\n");
+    String command = "pagerank --input @unsigned.csv --output @signs";
+
+    runOnCluster(command + " --teleport @signed.csv").requireError(2, "negative ids");
+    JsonNode job = runOnCluster(command + " --warm-start @signed.csv").requireSuccess();
+
+    assertThat(job.get("warm-start.matchedCount").asInt()).isOne();
+    assertThat(job.get("warm-start.unmatchedCount").asInt()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x,y", "a,b,c,d,e,f,g,h,dwell time"})
+  void theCentroidsOfAnOutputAreMatchedByName(String header) throws IOException {
+    List<String> names = List.of(header.split(","));
+    String zeros = "0.5,".repeat(names.size() - 1);
+    String first = "9.5," + zeros.substring(0, zeros.length() - 1) + "\n";
+    String second = zeros + "9.5\n";
+    writeFile("monday.csv", header + "\n" + first + second);
+    writeFile("tuesday.csv", String.join(",", names.reversed()) + "\n" + second + first);
+    runOnCluster("kmeans --k 2 --input @monday.csv --output @topics --overwrite").requireSuccess();
+
+    runOnCluster("assign --centroids @topics --input @tuesday.csv --output @labels --overwrite")
+        .requireSuccess();
+
+    assertThat(directory.resolve("labels/assignments.npy"))
+        .hasSameBinaryContentAs(directory.resolve("topics/assignments.npy"));
+  }
+
+  @Test
   void aRetriedDeletionKeepsALaterDatasetOfThatName() throws IOException {
     JobInput edges = JobInput.of(directory.resolve("edges.csv").toString());
     Runnable importDataset =

@@ -1,6 +1,7 @@
 package io.stagger.cli.job;
 
 import io.stagger.api.StaggerException;
+import io.stagger.client.model.JobStatus;
 import io.stagger.formats.Column;
 import io.stagger.formats.ColumnNames;
 import io.stagger.formats.ColumnSelection;
@@ -11,6 +12,7 @@ import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.InputProtection;
 import io.stagger.formats.output.StagedOutput;
+import io.stagger.formats.point.CoordinateNames;
 import io.stagger.formats.point.PointMatrix;
 import io.stagger.formats.point.PointReader;
 import java.io.IOException;
@@ -18,11 +20,19 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the value of {@code --init} or {@code --centroids}. */
 public final class InitialCentroids {
+  /** The centroids in an output. Group 1 is its directory. */
+  private static final Pattern OUTPUT_ARRAY =
+      Pattern.compile("(.*)/(initial-)?centroids(/part-\\d+)?\\.npy");
+
   private InitialCentroids() {}
 
   /**
@@ -49,7 +59,8 @@ public final class InitialCentroids {
     FileHead head = FileHead.selectFirst(files, file -> PointReader.readHead(file, options));
     if (head.hasNames()) {
       List<String> names = listCoordinateNames(input, inputOptions, head, options);
-      List<Integer> selection = names.stream().map(column -> findColumn(head, column)).toList();
+      List<Integer> selection =
+          names.stream().map(column -> findName(head.listNames(), column)).toList();
       List<Integer> stated = ColumnSelection.resolveIndexes("--columns", options.columns(), head);
       if (!names.isEmpty()
           && (stated.isEmpty() || Set.copyOf(stated).equals(Set.copyOf(selection)))
@@ -76,7 +87,51 @@ public final class InitialCentroids {
         throw createOrderError(head, "their numbers do not ascend", options);
       }
     }
-    return PointMatrix.read(files, options);
+    List<Integer> order =
+        head.hasNames() || !options.columns().isEmpty() || input == null
+            ? List.of()
+            : matchRecordedNames(head, input, inputOptions);
+    return PointMatrix.read(
+        files,
+        order.isEmpty()
+            ? options
+            : ReadOptions.parseSideInput(
+                name,
+                addColumns(sideOptions.getOptions(name), head.formatSelection(order)),
+                inputOptions));
+  }
+
+  /**
+   * Returns the column of an output's array for each coordinate of {@code input}, if the job of
+   * that output had the same coordinates in another order. Otherwise returns an empty list.
+   */
+  private static List<Integer> matchRecordedNames(
+      FileHead head, String input, Map<String, String> inputOptions) {
+    Matcher array = OUTPUT_ARRAY.matcher(head.fileName());
+    List<String> recorded =
+        (array.matches() ? JobFile.findJob(array.group(1)) : Optional.<JobStatus>empty())
+            .map(job -> job.getStringMap("schemas").get("input"))
+            .map(CoordinateNames::parseNames)
+            .orElse(List.of());
+    if (recorded.size() < 2) {
+      return List.of();
+    }
+    List<String> names =
+        CoordinateNames.parseNames(resolveVisibleSchema(input, inputOptions).description());
+    List<Integer> order = names.stream().map(name -> findName(recorded, name)).toList();
+    List<Integer> identity = IntStream.range(0, recorded.size()).boxed().toList();
+    return !order.equals(identity) && order.stream().sorted().toList().equals(identity)
+        ? order
+        : List.of();
+  }
+
+  /** Returns an empty schema if this machine does not see {@code input}. */
+  private static InputSchema resolveVisibleSchema(
+      @Nullable String input, Map<String, String> inputOptions) {
+    FileAccess files = FileAccess.createUnrestricted();
+    return PointReader.resolveSchema(
+        input != null && files.isVisible(input) ? files.listFiles(input) : List.of(),
+        ReadOptions.parse(inputOptions));
   }
 
   /** Returns the attachment of {@code centroids}: their rows in little-endian float32. */
@@ -107,8 +162,7 @@ public final class InitialCentroids {
   }
 
   /** Returns the index of {@code name}, preferably in the same letter case, or -1. */
-  private static int findColumn(FileHead head, String name) {
-    List<String> names = head.listNames();
+  private static int findName(List<String> names, String name) {
     return names.indexOf(
         names.contains(name)
             ? name
@@ -125,11 +179,7 @@ public final class InitialCentroids {
       Map<String, String> inputOptions,
       FileHead head,
       ReadOptions options) {
-    FileAccess files = FileAccess.createUnrestricted();
-    InputSchema schema =
-        PointReader.resolveSchema(
-            input != null && files.isVisible(input) ? files.listFiles(input) : List.of(),
-            ReadOptions.parse(inputOptions));
+    InputSchema schema = resolveVisibleSchema(input, inputOptions);
     if (schema.head().isEmpty()
         && options.columns().isEmpty()
         && head.header() == FileHead.Header.DECLARED
@@ -144,7 +194,7 @@ public final class InitialCentroids {
         pointOptions.listCoordinates(schema.selection()).stream()
             .map(schema.head().listNames()::get)
             .toList();
-    List<Integer> indexes = names.stream().map(name -> findColumn(head, name)).toList();
+    List<Integer> indexes = names.stream().map(name -> findName(head.listNames(), name)).toList();
     List<Integer> expectedIndexes =
         options.columns().isEmpty()
             ? indexes.stream().sorted().toList()

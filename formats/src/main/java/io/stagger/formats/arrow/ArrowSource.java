@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.DictionaryBatch;
@@ -49,6 +51,10 @@ final class ArrowSource implements RowSource {
 
   private final List<Field> fields;
   private final FileHead head;
+
+  /** Row labels that only the metadata holds. They are the column after the fields. */
+  private final PandasIndex.@Nullable Range rangeIndex;
+
   private final Map<Integer, List<@Nullable Object>> samples = new HashMap<>();
   private final Cursor rows;
 
@@ -58,7 +64,15 @@ final class ArrowSource implements RowSource {
     Schema schema = messages.getSchema();
     fields = IntStream.range(0, schema.fieldsLength()).mapToObj(schema::fields).toList();
     rows = new Cursor(split.getStart(), split.getEnd());
-    PandasIndex pandasIndex = parsePandasIndex(schema);
+    PandasIndex pandasIndex =
+        rows.hasNextBatch()
+            ? parsePandasIndex(schema, messages.selectRange(0, Long.MAX_VALUE)::countRows)
+            : new PandasIndex(List.of(), null);
+    PandasIndex.Range labels = pandasIndex.range();
+    rangeIndex =
+        labels != null && fields.stream().noneMatch(field -> labels.name().equals(field.name()))
+            ? labels
+            : null;
     List<Column.Kind> kinds = fields.stream().map(ArrowColumn::classifyField).toList();
     // A split without a batch needs no sample, and reads as a file without rows.
     boolean hasRows =
@@ -78,6 +92,9 @@ final class ArrowSource implements RowSource {
               pandasIndex.getRole(name),
               samples.getOrDefault(column, List.of())));
     }
+    if (rangeIndex != null) {
+      columns.add(Column.of(rangeIndex.name(), Column.Kind.INTEGER, Column.Role.KEY));
+    }
     head =
         new FileHead(
             split.getName(),
@@ -86,7 +103,7 @@ final class ArrowSource implements RowSource {
             columns);
   }
 
-  private static PandasIndex parsePandasIndex(Schema schema) {
+  private static PandasIndex parsePandasIndex(Schema schema, LongSupplier rowCount) {
     try {
       return PandasIndex.parse(
           IntStream.range(0, schema.customMetadataLength())
@@ -95,16 +112,21 @@ final class ArrowSource implements RowSource {
               .map(KeyValue::value)
               .findFirst()
               .orElse("{}"),
-          0);
+          rowCount);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Returns whether the file has rows. */
-  private boolean readSamples(List<Integer> columns) {
+  private Cursor openSample(List<Integer> columns) {
     var cursor = new Cursor(0, Long.MAX_VALUE);
     cursor.selectColumns(columns, new WindowSize(SAMPLE_WINDOW_BYTES, MAX_WINDOW_BYTES));
+    return cursor;
+  }
+
+  /** Returns whether the file has rows. */
+  private boolean readSamples(List<Integer> columns) {
+    Cursor cursor = openSample(columns);
     columns.forEach(column -> samples.put(column, new ArrayList<>()));
     int rowCount = 0;
     for (; rowCount < SAMPLE_ROW_COUNT && cursor.readRow(); rowCount++) {
@@ -128,6 +150,27 @@ final class ArrowSource implements RowSource {
   }
 
   @Override
+  public <T> List<T> mapFirstValues(
+      int column, int maxCount, Function<Object, @Nullable T> mapper) {
+    // Numbers have a sample already, and need no further one, since each is a single value.
+    Column.Kind kind = head.columns().get(column).kind();
+    if (kind == Column.Kind.OTHER
+        || (kind.isNumeric() && sampleColumn(column).stream().anyMatch(Objects::nonNull))) {
+      return RowSource.super.mapFirstValues(column, maxCount, mapper);
+    }
+    Cursor cursor = openSample(List.of(column));
+    return ArrowMessages.translateErrors(
+        split,
+        () ->
+            RowSource.collectValues(
+                Stream.generate(cursor::readRow)
+                    .takeWhile(hasRow -> hasRow)
+                    .map(_ -> cursor.getValue(column)),
+                maxCount,
+                mapper));
+  }
+
+  @Override
   public void selectColumns(List<Integer> columns) {
     for (int column : columns) {
       if (head.columns().get(column).kind() == Column.Kind.OTHER) {
@@ -148,12 +191,14 @@ final class ArrowSource implements RowSource {
 
   @Override
   public boolean isBinary(int column) {
-    return ArrowMessages.translateErrors(split, () -> ArrowColumn.isBinary(fields.get(column)));
+    return column < fields.size()
+        && ArrowMessages.translateErrors(split, () -> ArrowColumn.isBinary(fields.get(column)));
   }
 
   @Override
   public boolean isFloat16(int column) {
-    return ArrowMessages.translateErrors(split, () -> ArrowColumn.isFloat16(fields.get(column)));
+    return column < fields.size()
+        && ArrowMessages.translateErrors(split, () -> ArrowColumn.isFloat16(fields.get(column)));
   }
 
   @Override
@@ -176,10 +221,9 @@ final class ArrowSource implements RowSource {
 
   @Override
   public StaggerException createRowError(String problem) {
-    long earlierRowCount =
-        ArrowMessages.translateErrors(split, messages.selectRange(0, rows.batchStart)::countRows);
     return split.createError(
-        "row index %d, %s".formatted(earlierRowCount + rows.rowInBatch, problem));
+        "row index %d, %s"
+            .formatted(ArrowMessages.translateErrors(split, rows::findRowIndex), problem));
   }
 
   /** Decodes the selected columns of the batches that start in a byte range. */
@@ -193,6 +237,10 @@ final class ArrowSource implements RowSource {
     private ArrowMessages.@Nullable Entry nextBatch;
     private @Nullable ArrowBatch currentBatch;
     private long batchStart;
+
+    /** The number of rows before the current batch, or -1 until it is needed. */
+    private long earlierRowCount = -1;
+
     private int batchRowCount;
     private int rowInBatch;
     private boolean isExhausted;
@@ -202,7 +250,7 @@ final class ArrowSource implements RowSource {
     }
 
     void selectColumns(List<Integer> selectedColumns, WindowSize size) {
-      selection = selectedColumns;
+      selection = selectedColumns.stream().filter(column -> column < fields.size()).toList();
       windowSize = size;
     }
 
@@ -239,7 +287,16 @@ final class ArrowSource implements RowSource {
     }
 
     @Nullable Object getValue(int column) {
-      return columns[column].getValue(rowInBatch);
+      return column == columns.length && rangeIndex != null
+          ? Long.valueOf(rangeIndex.start() + findRowIndex() * rangeIndex.step())
+          : columns[column].getValue(rowInBatch);
+    }
+
+    long findRowIndex() {
+      if (earlierRowCount < 0) {
+        earlierRowCount = messages.selectRange(0, batchStart).countRows();
+      }
+      return earlierRowCount + rowInBatch;
     }
 
     private void startBatch(ArrowMessages.Entry entry) {
@@ -248,6 +305,7 @@ final class ArrowSource implements RowSource {
       var header = (RecordBatch) entry.message().header(new RecordBatch());
       nextBatch = null;
       batchStart = entry.start();
+      earlierRowCount += earlierRowCount < 0 ? 0 : batchRowCount;
       rowInBatch = 0;
       currentBatch = new ArrowBatch(split, entry, header, windowSize);
       readColumns(currentBatch, Math.toIntExact(header.length()));

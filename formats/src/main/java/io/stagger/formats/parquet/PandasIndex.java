@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.apache.parquet.format.FileMetaData;
@@ -53,14 +54,14 @@ public record PandasIndex(List<String> columnNames, @Nullable Range range) {
         Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())) {
       json = entry.getKey().equals("pandas") ? entry.getValue() : json;
     }
-    return parse(json, rowCount);
+    return parse(json, () -> rowCount);
   }
 
   /**
    * Uses the streaming parser, because an object mapper takes far longer to load than a shard to
    * read.
    */
-  public static PandasIndex parse(String json, long rowCount) throws IOException {
+  public static PandasIndex parse(String json, LongSupplier rowCount) throws IOException {
     if (json.equals("{}")) {
       return new PandasIndex(List.of(), null);
     }
@@ -93,7 +94,7 @@ public record PandasIndex(List<String> columnNames, @Nullable Range range) {
     // pandas ignores the range too if the file has only a part of the frame.
     return new PandasIndex(
         columnNames,
-        range != null && Math.ceilDiv(range.stop - range.start, range.step) == rowCount
+        range != null && Math.ceilDiv(range.stop - range.start, range.step) == rowCount.getAsLong()
             ? range
             : null);
   }

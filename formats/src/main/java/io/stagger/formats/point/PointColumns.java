@@ -111,7 +111,7 @@ public final class PointColumns {
           "expected at most 1 id column and at least 1 coordinate, but found %d and %d"
               .formatted(ids.size(), selection.size()));
     }
-    String description = "coordinates = columns " + head.formatSelection(selection);
+    String description = CoordinateNames.describeColumns(head, selection);
     if (!ids.isEmpty()) {
       idType =
           Objects.requireNonNullElse(

@@ -1,8 +1,10 @@
 package io.stagger.formats.row;
 
 import io.stagger.formats.BadRowException;
+import io.stagger.formats.Column;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
+import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.UnmatchedIdException;
 import io.stagger.formats.edge.EdgeBatch;
@@ -32,6 +34,10 @@ public final class RowEdgeReader implements EdgeReader {
   private final RowIdColumn[] idColumns;
   private final @Nullable TargetList targetList;
   private final boolean hasListColumn;
+
+  /** Whether the first rows have no target, so that each value shows whether it is a list. */
+  private final boolean mayHaveLists;
+
   private Iterator<? extends @Nullable Object> targets = Collections.emptyIterator();
 
   public RowEdgeReader(
@@ -52,9 +58,23 @@ public final class RowEdgeReader implements EdgeReader {
         head, idIndexes, Stream.of(idColumns).map(RowIdColumn::listSampleIds).toList(), options);
     targetList = TargetList.of(shape, options);
     hasListColumn =
-        idColumns.length == 2
-            && (targetList != null || head.columns().get(columns[1]).kind().isList());
+        idColumns.length == 2 && (targetList != null || holdsLists(source, columns[1], options));
+    mayHaveLists =
+        idColumns.length == 2 && head.columns().get(columns[1]).kind() == Column.Kind.EMPTY;
     source.selectColumns(selection);
+  }
+
+  /** If the first rows have only nulls, the schema decides, or else the first value. */
+  private static boolean holdsLists(RowSource source, int column, ReadOptions options) {
+    Column.Kind kind = source.getHead().columns().get(column).kind();
+    if (kind != Column.Kind.EMPTY) {
+      return kind.isList();
+    }
+    InputSchema schema = options.schema();
+    return (schema != null
+            && schema.selection().size() > 1
+            && schema.head().columns().get(schema.selection().get(1)).kind().isList())
+        || source.mapFirstValues(column, 1, value -> value instanceof List).contains(true);
   }
 
   @Override
@@ -66,7 +86,7 @@ public final class RowEdgeReader implements EdgeReader {
           appendRow(targets.next(), batch);
         } else if (!source.readRow()) {
           break;
-        } else if (hasListColumn) {
+        } else if (hasListColumn || (mayHaveLists && source.getValue(columns[1]) instanceof List)) {
           targets = listTargets(source.getValue(columns[1])).iterator();
           if (!targets.hasNext() && source.declaresSources()) {
             appendLoneSource(batch);

@@ -11,7 +11,6 @@ import io.stagger.formats.point.RoundingCheck;
 import io.stagger.formats.point.RowDecoder;
 import io.stagger.formats.point.ZeroVectors;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Reads points from a {@link RowSource}. Each selected column has a number or a list of numbers.
  */
 final class RowPointDecoder implements RowDecoder {
+  private static final int MIN_SAMPLE_COUNT = 32;
+  private static final int MAX_SAMPLE_COUNT = 1024;
+
   private final RowSource source;
   private final ReadOptions options;
   private final RoundingCheck rounding;
@@ -48,11 +50,12 @@ final class RowPointDecoder implements RowDecoder {
 
   /** Returns the median length of the column's first lists, or 1 for numbers. */
   private int findLength(int column) {
+    // The rows that may be skipped are a minority of the sample.
+    int sampleCount =
+        2 * Math.clamp(options.maxBadRowCount(), MIN_SAMPLE_COUNT / 2, MAX_SAMPLE_COUNT / 2) + 1;
     int[] sample =
-        source.sampleColumn(column).stream()
-            .filter(Objects::nonNull)
-            .mapToInt(RowValues::countElements)
-            .filter(length -> length > 0)
+        source.mapFirstValues(column, sampleCount, RowPointDecoder::findPositiveLength).stream()
+            .mapToInt(length -> length)
             .sorted()
             .toArray();
     if (sample.length == 0) {
@@ -63,6 +66,11 @@ final class RowPointDecoder implements RowDecoder {
                   .formatted(source.getHead().describeColumn(column)));
     }
     return sample[sample.length / 2];
+  }
+
+  private static @Nullable Integer findPositiveLength(Object value) {
+    int length = RowValues.countElements(value);
+    return length > 0 ? length : null;
   }
 
   @Override

@@ -4,6 +4,9 @@ import io.stagger.api.StaggerException;
 import io.stagger.formats.BadRowException;
 import io.stagger.formats.FileHead;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,28 @@ public interface RowSource {
 
   /** Returns the values of {@code column} in the first rows of the file. */
   List<@Nullable Object> sampleColumn(int column);
+
+  /**
+   * Maps the first values of {@code column} in the file that are not null. May read as many rows as
+   * {@code maxCount} results need, and omits a null result. Call it before {@link #selectColumns}.
+   */
+  default <T> List<T> mapFirstValues(
+      int column, int maxCount, Function<Object, @Nullable T> mapper) {
+    return collectValues(sampleColumn(column).stream(), maxCount, mapper);
+  }
+
+  /** Implements {@link #mapFirstValues} for the lazy stream of a column's {@code values}. */
+  static <T> List<T> collectValues(
+      Stream<? extends @Nullable Object> values,
+      int maxCount,
+      Function<Object, @Nullable T> mapper) {
+    return values
+        .filter(Objects::nonNull)
+        .map(mapper)
+        .filter(Objects::nonNull)
+        .limit(maxCount)
+        .toList();
+  }
 
   /** Returns whether a row with an empty list of targets makes its source a vertex. */
   default boolean declaresSources() {

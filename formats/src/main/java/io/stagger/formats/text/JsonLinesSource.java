@@ -17,18 +17,24 @@ import io.stagger.formats.row.RowSource;
 import io.stagger.formats.row.RowValues;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of JSON Lines. The columns are the keys of the file's first rows. */
 final class JsonLinesSource implements RowSource {
   private static final int MAX_SAMPLE_ROW_COUNT = 1024;
   private static final int MAX_SAMPLE_BYTES = 128 * 1024;
+
+  /** Every split of an uploaded file can read its first block, which is larger than this. */
+  private static final int MAX_SEARCH_BYTES = 4 << 20;
 
   /** Python writes {@code NaN}, which is harmless in a column that is not selected. */
   private static final JsonFactory FACTORY =
@@ -39,6 +45,7 @@ final class JsonLinesSource implements RowSource {
           .build();
 
   private final List<Map<String, @Nullable Object>> sampleRows = new ArrayList<>();
+  private final OpenSplit split;
   private final List<String> names;
   private final FileHead head;
   private LineBuffer lines;
@@ -47,6 +54,7 @@ final class JsonLinesSource implements RowSource {
   private long rowPosition;
 
   JsonLinesSource(OpenSplit split) {
+    this.split = split;
     lines = new LineBuffer(split, 0, 0, MAX_SAMPLE_BYTES);
     StaggerException firstError = null;
     while (sampleRows.size() < MAX_SAMPLE_ROW_COUNT && lines.hasLine()) {
@@ -59,7 +67,13 @@ final class JsonLinesSource implements RowSource {
             firstError == null ? createRowError(String.valueOf(e.getMessage())) : firstError;
       }
     }
-    names = sampleRows.stream().flatMap(values -> values.keySet().stream()).distinct().toList();
+    // A writer may omit a null, so only a row with the most keys shows their order.
+    names =
+        sampleRows.stream()
+            .sorted(Comparator.comparingInt(values -> -values.size()))
+            .flatMap(values -> values.keySet().stream())
+            .distinct()
+            .toList();
     if (names.isEmpty()) {
       throw firstError == null
           ? split.createError("the first JSON objects have no keys")
@@ -85,6 +99,37 @@ final class JsonLinesSource implements RowSource {
   @Override
   public List<@Nullable Object> sampleColumn(int column) {
     return sampleRows.stream().map(values -> values.get(names.get(column))).toList();
+  }
+
+  @Override
+  public <T> List<T> mapFirstValues(
+      int column, int maxCount, Function<Object, @Nullable T> mapper) {
+    List<T> sampled = RowSource.super.mapFirstValues(column, maxCount, mapper);
+    if (sampled.size() == maxCount || head.columns().get(column).kind().isNumeric()) {
+      return sampled;
+    }
+    LineBuffer splitLines = lines;
+    lines = new LineBuffer(split, 0, 0, MAX_SEARCH_BYTES);
+    try {
+      return RowSource.collectValues(
+          Stream.generate(this::readWellFormedRow)
+              .takeWhile(hasRow -> hasRow)
+              .map(_ -> getValue(column)),
+          maxCount,
+          mapper);
+    } finally {
+      lines = splitLines;
+    }
+  }
+
+  private boolean readWellFormedRow() {
+    while (true) {
+      try {
+        return readRow();
+      } catch (BadRowException _) {
+        // The split of the row counts it.
+      }
+    }
   }
 
   @Override

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.formats.TestFiles;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.InputFile;
 import java.util.Map;
@@ -80,5 +81,40 @@ class JsonLinesTest {
                 Map.of("max-bad-rows", "9"),
                 5))
         .hasMessageContaining("truncated");
+  }
+
+  @Test
+  void aSkippedFirstRowDoesNotOrderTheColumns() {
+    String text = "{\"link\": 5}\n{\"page\": 1, \"link\": 0}\n";
+
+    assertThat(
+            TestFiles.readEdges(
+                createJsonFile(text), RowShape.EDGE, Map.of("max-bad-rows", "1"), 100))
+        .containsExactly("1|0");
+  }
+
+  @Test
+  void aListColumnMayStartWithMoreNullsThanTheSampleHolds() {
+    String text = "{\"src\": 1, \"dst\": null}\n".repeat(1100) + "{\"src\": 2, \"dst\": [3, 4]}\n";
+
+    assertThat(TestFiles.readEdges(createJsonFile(text), RowShape.EDGE, Map.of(), 10_000))
+        .containsExactly("2|3", "2|4");
+  }
+
+  @Test
+  void badRowsAtTheStartDoNotDecideTheLengthOfAVector() {
+    String text =
+        "{\"id\": 1, \"v\": null}\n".repeat(1100)
+            + "{\"id\": 2, \"v\": [0.5, 1.5]}\n".repeat(20)
+            + "{\"id\": 3, \"v\": [0.5, 1.5, 2.5]}\n".repeat(40);
+    var options = Map.of("id-column", "id", "columns", "v", "max-bad-rows", "1120");
+
+    assertThat(TestFiles.readPoints(createJsonFile(text), options, 10_000))
+        .hasSize(40)
+        .containsOnly("3[0.5, 1.5, 2.5]");
+  }
+
+  private static InputFile createJsonFile(String text) {
+    return TestFiles.createFile("rows.jsonl", text.getBytes(UTF_8));
   }
 }

@@ -22,6 +22,10 @@ final class IdRecords {
     return (long) INT64.get(bytes, offset);
   }
 
+  static long getIntegerId(byte[] bytes, int offset) {
+    return (long) INT64.get(bytes, offset + HEADER_BYTES);
+  }
+
   static int getEnd(byte[] bytes, int offset) {
     return offset + HEADER_BYTES + (int) INT32.get(bytes, offset + Long.BYTES);
   }

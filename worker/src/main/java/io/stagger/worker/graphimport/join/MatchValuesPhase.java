@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.StaggerException;
 import io.stagger.api.graph.VertexIds;
+import io.stagger.formats.IdSigns;
 import io.stagger.worker.graphimport.proto.MatchStatistics;
 import io.stagger.worker.graphimport.proto.MatchSummary;
 import io.stagger.worker.graphimport.proto.RowSummary;
+import io.stagger.worker.graphimport.reading.CheckedPhase;
 import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Phase;
 import io.stagger.worker.pipeline.Piece;
@@ -23,7 +25,7 @@ import java.util.TreeMap;
  * Matches the values and vertices of one bucket. It writes each value with its vertex's local index
  * to the partition of the vertex's unit, in the output whose index is that of its input.
  */
-record MatchValuesPhase(JoinPlan plan, RowSummary rows, boolean isUnsigned) implements Phase {
+record MatchValuesPhase(JoinPlan plan, RowSummary rows, IdSigns graphSigns) implements Phase {
   static final String NAME = "match values";
 
   @Override
@@ -96,6 +98,10 @@ record MatchValuesPhase(JoinPlan plan, RowSummary rows, boolean isUnsigned) impl
 
   private MatchStatistics matchInput(int input, TaskContext context) {
     JoinPlan.Input description = plan.inputs().get(input);
+    IdSigns rowSigns = CheckedPhase.getIdSigns(rows, input);
+    // The bits of -1 are also those of 2^64 - 1, so such ids match only if both have one meaning.
+    IdSigns signs = description.ignoresUnmatchedIds() ? rowSigns : rowSigns.merge(graphSigns);
+    boolean skipsHighIds = graphSigns != IdSigns.NONE && signs != graphSigns;
     ValueTable table = new ValueTable(context.getPieces(input));
     if (table.getDuplicateRow() != ValueTable.NO_ROW) {
       throw StaggerException.invalidInput(
@@ -103,7 +109,7 @@ record MatchValuesPhase(JoinPlan plan, RowSummary rows, boolean isUnsigned) impl
               .formatted(
                   description.name(),
                   table.countEqualRows(table.getDuplicateRow()),
-                  formatId(table.copyId(table.getDuplicateRow()))));
+                  formatId(table.copyId(table.getDuplicateRow()), signs)));
     }
     PartitionedWriter writer = new PartitionedWriter(context, input, plan.graph().getUnitCount());
     DoubleSummaryStatistics matched = new DoubleSummaryStatistics();
@@ -111,6 +117,9 @@ record MatchValuesPhase(JoinPlan plan, RowSummary rows, boolean isUnsigned) impl
       byte[] bytes = piece.bytes();
       int end = piece.offset() + piece.length();
       for (int offset = piece.offset(); offset < end; offset = IdRecords.getEnd(bytes, offset)) {
+        if (skipsHighIds && IdRecords.getIntegerId(bytes, offset) < 0) {
+          continue;
+        }
         int row = table.matchRow(bytes, offset);
         if (row != ValueTable.NO_ROW) {
           writer.addIndex(
@@ -124,7 +133,7 @@ record MatchValuesPhase(JoinPlan plan, RowSummary rows, boolean isUnsigned) impl
       throw StaggerException.invalidInput(
           "the id '%s' of the %s input is not in the graph; spell it as the edges do, add it with --vertices, or pass %s to drop the values of such ids"
               .formatted(
-                  formatId(table.copyId(table.findUnmatchedRow())),
+                  formatId(table.copyId(table.findUnmatchedRow()), signs),
                   description.name(),
                   description.ignoringOption()));
     }
@@ -136,10 +145,11 @@ record MatchValuesPhase(JoinPlan plan, RowSummary rows, boolean isUnsigned) impl
         .build();
   }
 
-  private String formatId(byte[] id) {
+  private String formatId(byte[] id, IdSigns signs) {
     return plan.graph().textIds()
         ? "%.200s".formatted(new String(id, UTF_8).replaceAll("\\p{Cc}", "?"))
-        : new VertexIds.Numeric(new long[] {(long) IdRecords.INT64.get(id, 0)}, isUnsigned)
+        : new VertexIds.Numeric(
+                new long[] {(long) IdRecords.INT64.get(id, 0)}, signs == IdSigns.UNSIGNED)
             .formatId(0);
   }
 

@@ -62,12 +62,12 @@ public record ReadIdsPhase(JoinPlan plan, RowSummary rows) implements Phase {
     return encodeSigns(
         summaries.stream()
             .map(summary -> SIGNS.get(summary[0]))
-            .reduce(IdSigns.valueOf(rows.getIdSigns()), IdSigns::merge));
+            .reduce(IdSigns.NONE, IdSigns::merge));
   }
 
   @Override
   public Step planNextStep(byte[] result) {
-    return new MatchValuesPhase(plan, rows, SIGNS.get(result[0]) == IdSigns.UNSIGNED);
+    return new MatchValuesPhase(plan, rows, SIGNS.get(result[0]));
   }
 
   private static byte[] encodeSigns(IdSigns signs) {

@@ -7,6 +7,7 @@ import io.stagger.formats.SplitQuotes;
 import io.stagger.formats.edge.DeclaredRowCounts;
 import io.stagger.worker.graphimport.proto.DeclaredRows;
 import io.stagger.worker.graphimport.proto.RowSummary;
+import io.stagger.worker.graphimport.proto.RowSummaryOrBuilder;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.pipeline.InputRange;
 import io.stagger.worker.pipeline.Phase;
@@ -64,7 +65,6 @@ public record CheckedPhase(Phase phase, InputListing listing, Function<RowSummar
     List<RowSummary> summaries =
         encodedSummaries.stream().map(CheckedPhase::decodeSummary).toList();
     RowSummary.Builder totals = RowSummary.newBuilder();
-    IdSigns signs = IdSigns.NONE;
     for (RowSummary summary : summaries) {
       summary
           .getRowCountsMap()
@@ -76,7 +76,11 @@ public record CheckedPhase(Phase phase, InputListing listing, Function<RowSummar
               totals.putUnmatchedRowCounts(
                   input, totals.getUnmatchedRowCountsOrDefault(input, 0) + count));
       totals.setBadRowCount(totals.getBadRowCount() + summary.getBadRowCount());
-      signs = signs.merge(IdSigns.valueOf(summary.getIdSigns()));
+      summary
+          .getIdSignsMap()
+          .forEach((input, signs) ->
+              totals.putIdSigns(
+                  input, getIdSigns(totals, input).merge(IdSigns.valueOf(signs)).name()));
     }
     checkQuotes(summaries);
     checkDeclaredCounts(summaries);
@@ -84,16 +88,16 @@ public record CheckedPhase(Phase phase, InputListing listing, Function<RowSummar
     byte[] result =
         phase.reduceSummaries(
             summaries.stream().map(summary -> summary.getContent().toByteArray()).toList());
-    return totals
-        .setIdSigns(signs.name())
-        .setContent(UnsafeByteOperations.unsafeWrap(result))
-        .build()
-        .toByteArray();
+    return totals.setContent(UnsafeByteOperations.unsafeWrap(result)).build().toByteArray();
   }
 
   @Override
   public Step planNextStep(byte[] result) {
     return planner.apply(decodeSummary(result));
+  }
+
+  public static IdSigns getIdSigns(RowSummaryOrBuilder rows, int input) {
+    return IdSigns.valueOf(rows.getIdSignsOrDefault(input, IdSigns.NONE.name()));
   }
 
   private void checkQuotes(List<RowSummary> summaries) {

@@ -63,7 +63,7 @@ public final class SplitReader implements AutoCloseable {
             .putRowCounts(inputIndex, rowCount)
             .putUnmatchedRowCounts(inputIndex, unmatchedRowCount)
             .setBadRowCount(badRowCount)
-            .setIdSigns(signs.name());
+            .putIdSigns(inputIndex, signs.name());
     Arrays.stream(quotes.encodeSplits()).forEach(summary::addQuotes);
     declaredCounts
         .getRowsByFile()
