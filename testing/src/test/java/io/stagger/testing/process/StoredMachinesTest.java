@@ -130,9 +130,12 @@ class StoredMachinesTest {
       String jobId = readJobId(directory.resolve("expected").resolve(name));
       runOn("client", "job result %s --output results/%s".formatted(jobId, name));
       assertSameResult("results/" + name, name);
+      // Only 20 exported results stay, and the later checks need the others.
+      runOn("client", "job delete " + jobId);
     }
     runOn("client", "pagerank --dataset recomputed --output new --overwrite");
     runOn("client", "verify pagerank --input graph --result new");
+    runOn("client", "job delete " + readJobId(directory.resolve("new")));
   }
 
   private static List<String> summarizeJob(JsonNode job) {
