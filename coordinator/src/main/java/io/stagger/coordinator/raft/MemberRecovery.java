@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,7 @@ final class MemberRecovery {
   /** Only a new disk evicts a running member. Two machines would otherwise evict each other. */
   private final boolean isNewDisk;
 
+  private final Set<String> cloneAddresses = new TreeSet<>();
   private List<String> conflictingPeerIds = List.of();
 
   MemberRecovery(RaftSettings settings, RaftDirectory directory, RaftMember member)
@@ -83,7 +85,7 @@ final class MemberRecovery {
     while (member.isAlive()) {
       List<PeerStatus> statuses =
           readStatuses(peers, startupStatuses.getJoinAddresses(member.getPeerStatus())).stream()
-              .filter(peer -> !peer.getIsLoading())
+              .filter(peer -> !peer.getIsLoading() && !reachesClone(peers, peer))
               .toList();
       long elapsedNanos = System.nanoTime() - startNanos;
       startupStatuses.addStatuses(statuses);
@@ -113,6 +115,27 @@ final class MemberRecovery {
     List<PeerStatus> statuses = peers.readStatuses(joinAddresses);
     directory.getRestoreMarkers().recordPeerMarkers(statuses);
     return statuses;
+  }
+
+  /** A clone could form a majority with such a peer, and this member with the others. */
+  private boolean reachesClone(PeerClient peers, PeerStatus peer) {
+    PeerStatus own = member.getPeerStatus();
+    String address = peer.getConfiguredAddressesOrDefault(settings.nodeId(), own.getAddress());
+    boolean isClone =
+        !address.equals(own.getAddress())
+            && peers
+                .readStatusAt(settings.nodeId(), address)
+                .filter(other ->
+                    other.getPeerId().equals(own.getPeerId())
+                        && other.getProcessId() != own.getProcessId())
+                .isPresent();
+    if (isClone && cloneAddresses.add(address)) {
+      LOG.warn(
+          "A copy of this coordinator runs at {}, where {} reaches it. Stop one of the two",
+          address,
+          peer.getPeerId());
+    }
+    return isClone;
   }
 
   private boolean isDiscarded(PeerStatuses statuses) {

@@ -39,6 +39,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
   private final long processId = new SecureRandom().nextLong();
   private final PeerIdentity identity;
   private final String address;
+  private final Map<String, String> configuredAddresses;
   private final VoteGuard guard;
   private final LogDirectorySync directorySync;
   private final CommitMarker commitMarker;
@@ -70,6 +71,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
       throws IOException {
     this.identity = identity;
     address = Objects.requireNonNull(settings.addresses().get(settings.nodeId()));
+    configuredAddresses = settings.addresses();
     this.roleListener = roleListener;
     this.failureListener = failureListener;
     guard = new VoteGuard(settings.addresses().size());
@@ -255,6 +257,7 @@ final class RaftMember implements StateMachineAdapter.Listener, Closeable {
         .setPeerId(identity.value())
         .setProcessId(processId)
         .setAddress(address)
+        .putAllConfiguredAddresses(configuredAddresses)
         .addAllRestoreMarkerIds(restoreMarkers.getMarkerIds())
         .addAllKnownRestoreIds(restoreMarkers.getKnownIds())
         .putAllJoinAddresses(getJoinAddresses())
