@@ -81,6 +81,10 @@ final class ArrowMessages {
     return new ArrowMessages(this, start, end);
   }
 
+  boolean isStream() {
+    return footer == null;
+  }
+
   Schema getSchema() {
     return schema;
   }

@@ -64,8 +64,11 @@ final class ArrowSource implements RowSource {
     Schema schema = messages.getSchema();
     fields = IntStream.range(0, schema.fieldsLength()).mapToObj(schema::fields).toList();
     rows = new Cursor(split.getStart(), split.getEnd());
+    // A split without a batch needs no sample, and reads as a file without rows. In a stream, the
+    // search for its first batch costs more than a sample, so it waits until a row is read.
+    boolean mayHaveRows = messages.isStream() || rows.hasNextBatch();
     PandasIndex pandasIndex =
-        rows.hasNextBatch()
+        mayHaveRows
             ? parsePandasIndex(schema, messages.selectRange(0, Long.MAX_VALUE)::countRows)
             : new PandasIndex(List.of(), null);
     PandasIndex.Range labels = pandasIndex.range();
@@ -74,9 +77,8 @@ final class ArrowSource implements RowSource {
             ? labels
             : null;
     List<Column.Kind> kinds = fields.stream().map(ArrowColumn::classifyField).toList();
-    // A split without a batch needs no sample, and reads as a file without rows.
     boolean hasRows =
-        rows.hasNextBatch()
+        mayHaveRows
             && readSamples(
                 IntStream.range(0, fields.size())
                     .filter(column -> kinds.get(column).isNumeric())
