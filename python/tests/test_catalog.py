@@ -279,7 +279,7 @@ def test_link_that_leads_back_to_an_earlier_output_is_refused(client, download, 
             (tmp_path / name).mkdir()
             export_on_workers(client, download.job.id, link / "out")
 
-    with pytest.raises(stagger.StaggerError, match=r"INVALID_INPUT.*real path"):
+    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*real path"):
         client.delete_output(link / "out")
-    with pytest.raises(stagger.StaggerError, match=r"INVALID_INPUT.*real path"):
+    with pytest.raises(stagger.StaggerError, match=r"CONFLICT.*real path"):
         client.submit_job(stagger.define_kmeans(points, k=2, warm_start=link / "out"))

@@ -1,5 +1,6 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.core.term.ConditionWaiters;
 import io.stagger.coordinator.core.term.Term;
@@ -38,7 +39,7 @@ final class LinkChecker {
     this.waiters = waiters;
   }
 
-  /** Completes {@code reply} with {@code match}, or with {@code INVALID_INPUT}. */
+  /** Completes {@code reply} with {@code match}, or with {@code CONFLICT}. */
   void checkMatch(Match match, CompletableFuture<List<Match>> reply) {
     if (!match.isByLink()) {
       reply.complete(List.of(match));
@@ -76,7 +77,8 @@ final class LinkChecker {
   }
 
   private static StaggerException createError(Match match, PublishedOutput other) {
-    return StaggerException.invalidInput(
+    return new StaggerException(
+        ErrorCode.CONFLICT,
         "%s leads to the output %s on the workers, but its last export has written %s; name one by its real path"
             .formatted(
                 match.path(),
