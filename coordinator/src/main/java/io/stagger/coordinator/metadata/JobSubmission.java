@@ -71,9 +71,13 @@ public final class JobSubmission {
       return repeatedJobId;
     }
     JobSpec spec = entry.getSubmitJob();
-    if (jobs.listActiveJobs().size() >= MAX_ACTIVE_JOBS) {
+    // Exports and listings serve complete jobs, and do not wait in the queue.
+    boolean isQueued =
+        state.getMetadataVersion() < 2 || !(spec.hasExport() || spec.getListingOnly());
+    int maxJobCount = isQueued ? MAX_ACTIVE_JOBS : 2 * MAX_ACTIVE_JOBS;
+    if (jobs.listActiveJobs().size() >= maxJobCount) {
       throw new StaggerException(
-          ErrorCode.REFUSED, "the queue is at its limit of " + MAX_ACTIVE_JOBS + " jobs");
+          ErrorCode.REFUSED, "the queue is at its limit of " + maxJobCount + " jobs");
     }
     if (entry.getLimitsSpecBytes()) {
       SpecRetention.checkSpecFits(jobs, spec);
