@@ -26,6 +26,7 @@ public final class SimulatedNetwork {
   private final Map<Peer, Endpoint> outboundOnlyEndpoints = new HashMap<>();
   private final Set<String> pinnedHosts = new HashSet<>();
   private final Set<Link> cutLinks = new HashSet<>();
+  private final Map<String, Long> sendNanosByHost = new HashMap<>();
   private long minDelayNanos = 50_000;
   private long maxDelayNanos = 500_000;
   private long sendNanosPerByte;
@@ -86,6 +87,11 @@ public final class SimulatedNetwork {
     sendNanosPerByte = nanos;
   }
 
+  /** Like {@link #setSendNanosPerByte(long)}, for the processes of one host. */
+  public void setSendNanosPerByte(String host, long nanos) {
+    sendNanosByHost.put(host, nanos);
+  }
+
   public void setLossProbability(double probability) {
     lossProbability = probability;
   }
@@ -143,8 +149,8 @@ public final class SimulatedNetwork {
       // The copy is made on arrival, so a sender that reuses its buffer too early is caught.
       ByteBuffer view = payload.slice();
       Runnable arrival = () -> deliver(target, service, header, view);
-      sendEndNanos =
-          Math.max(sendEndNanos, simulator.nanoTime()) + sendNanosPerByte * view.remaining();
+      long byteNanos = sendNanosByHost.getOrDefault(peer.host(), sendNanosPerByte);
+      sendEndNanos = Math.max(sendEndNanos, simulator.nanoTime()) + byteNanos * view.remaining();
       long queueNanos = sendEndNanos - simulator.nanoTime();
       if (random.nextDouble() >= lossProbability) {
         simulator.scheduleNanos(

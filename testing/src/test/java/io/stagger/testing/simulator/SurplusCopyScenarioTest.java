@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies beyond two yield their space to a blocked job, and their deletion leaves two intact. */
 class SurplusCopyScenarioTest extends ShortageScenario {
@@ -43,6 +44,18 @@ class SurplusCopyScenarioTest extends ShortageScenario {
     createSurplusCopies();
 
     assertJobCompletes(blockAcceptedJob());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a failed upload reports no shortage",
+      withExceptions = AssertionError.class)
+  void surplusCopiesYieldTheirSpaceToAnUpload() {
+    createSurplusCopies();
+    cluster.listWorkers().forEach(worker -> setFreeBytes(worker, 0));
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertJobCompletes(submitJob(attachCentroids(createStoredSpec(kMeans))));
   }
 
   @Test
