@@ -50,6 +50,8 @@ No real network file system was tried: its lines of `mountinfo` are covered by `
 | A machine loses a mount, gets files at its path and dies between two scans. | It dies with the mount. |
 | One producer wrote other data, such as another `--night`, to the same directory. | It wrote the intended data. This is the reused directory. |
 
+**Later.** The first four wrong runs are now refused, at the cost of some of their ordinary runs: [a sequence](bugs/sequence-of-one-machine.md), [a link](bugs/count-behind-outdated-link.md), [an upload](bugs/upload-of-last-forbidden-shard.md), [two host names](bugs/two-host-names-after-removal.md).
+
 ## Tests
 
 `AbsentMountScenarioTest`, `AbsentHolderUploadTest`, `LocationMeaningScenarioTest`, `findsTheShardOfAnAbsentHostThatLacksTheSharedMount` and `test_other_file_count_is_a_conflict` failed with the earlier rules.

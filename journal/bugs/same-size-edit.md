@@ -7,4 +7,4 @@
 - **Cost:** One `stat` for each read. `touch` or deletion during an import fails it. Speed was not measured.
 - **Test:** `StageInputTest.anEditOutsideTheSamplesFailsTheImport`, `FileAccessTest.anUploadFailsIfAFileIsRewrittenWithTheSameSamples`.
 
-The time is not part of the fingerprint, because copies on two hosts may differ in it. A writer that restores the time, or whose write an NFS client's attribute cache hides, is still undetected.
+The time is not part of the fingerprint, because copies on two hosts may differ in it. A writer that restores the time, or whose write an NFS client's attribute cache hides, was still undetected [until later](hidden-write-during-import.md).

@@ -104,6 +104,7 @@ final class AttemptTransitions {
         || stage.getKind() == StageKind.STAGE_KIND_JOIN) {
       assignment.putAllSharingByPath(
           MountSharing.compareMounts(state.getWorkers().listWorkers(), absentHosts));
+      assignment.putAllRemovalMillisByPath(state.getWorkers().getRemovalMillisByPath());
     }
     if (stage.getKind() != StageKind.STAGE_KIND_IMPORT) {
       assignment.setSource(stage.getSource());

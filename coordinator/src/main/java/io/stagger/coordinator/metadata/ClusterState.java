@@ -46,6 +46,7 @@ public final class ClusterState {
     state.restore.restoreSnapshot(snapshot);
     snapshot.getWorkersList().forEach(state.workers::putWorker);
     snapshot.getRemovedWorkersList().forEach(state.workers::addTombstone);
+    snapshot.getRemovalMillisByPathMap().forEach(state.workers::recordRemovedPath);
     snapshot.getJobsList().forEach(job -> state.jobs.putJob(job.toBuilder()));
     snapshot.getDatasetsList().forEach(state::putDataset);
     snapshot.getLeasesList().forEach(state::putLease);
@@ -69,6 +70,7 @@ public final class ClusterState {
         .setMetadataVersion(metadataVersion)
         .addAllWorkers(workers.listWorkers())
         .addAllRemovedWorkers(workers.listTombstones())
+        .putAllRemovalMillisByPath(workers.getRemovalMillisByPath())
         .addAllJobs(jobs.listJobs())
         .addAllDatasets(datasets.values())
         .addAllLeases(leases.values())

@@ -54,6 +54,21 @@ final class MountSharing {
     return Collections.unmodifiableMap(sharingByPath);
   }
 
+  /** Returns the paths at which {@code removed} had files that no remaining worker sees. */
+  static List<String> listUnsharedPaths(WorkerRecord removed, Collection<WorkerRecord> remaining) {
+    String host = removed.getInfo().getHost();
+    if (remaining.stream().anyMatch(worker -> worker.getInfo().getHost().equals(host))) {
+      return List.of();
+    } else if (!removed.hasMounts()) {
+      return List.of("/");
+    }
+    Set<Map.Entry<String, Long>> mounts =
+        new HashSet<>(removed.getMounts().getIdentitiesByPathMap().entrySet());
+    remaining.forEach(
+        worker -> mounts.removeAll(worker.getMounts().getIdentitiesByPathMap().entrySet()));
+    return mounts.stream().map(Map.Entry::getKey).toList();
+  }
+
   private static boolean isShared(
       String path, List<Map<String, Long>> tables, Set<Map.Entry<String, Long>> presentMounts) {
     return tables.stream()

@@ -32,6 +32,7 @@ public final class WorkerTable {
   private final Map<String, WorkerRecord> byNodeId = new TreeMap<>();
   private final Map<Long, WorkerRecord> byIncarnation = new HashMap<>();
   private final Set<WorkerInfo> tombstones = new LinkedHashSet<>();
+  private final Map<String, Long> removalMillisByPath = new TreeMap<>();
 
   private Consumer<String> stateListener = _ -> {};
 
@@ -117,6 +118,15 @@ public final class WorkerTable {
 
   void addTombstone(WorkerInfo worker) {
     tombstones.add(createTombstone(worker));
+  }
+
+  /** Notes that a removed machine had a file system of its own at {@code path}. */
+  void recordRemovedPath(String path, long removalMillis) {
+    removalMillisByPath.merge(path, removalMillis, Math::max);
+  }
+
+  Map<String, Long> getRemovalMillisByPath() {
+    return Collections.unmodifiableMap(removalMillisByPath);
   }
 
   List<WorkerInfo> listTombstones() {

@@ -139,6 +139,10 @@ final class WorkerTransitions {
     blocks.replaceInventory(nodeId, Set.of());
     workers.removeWorker(nodeId);
     workers.addTombstone(worker.getInfo());
+    if (state.getMetadataVersion() >= 2) {
+      MountSharing.listUnsharedPaths(worker, workers.listWorkers())
+          .forEach(path -> workers.recordRemovedPath(path, state.getEntryMillis()));
+    }
   }
 
   void updateReplicas(ReplicaUpdates updates) {

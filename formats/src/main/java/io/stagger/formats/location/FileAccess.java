@@ -160,7 +160,9 @@ public final class FileAccess {
     return listing.getFiles().stream()
         .map(file -> {
           long listedNanos = getModifiedNanos(file);
-          return UnmodifiedSource.wrapFile(file, nanos -> nanos == listedNanos);
+          long changedNanos = UnmodifiedSource.getChangedNanos(file.name());
+          return UnmodifiedSource.wrapFile(
+              file, nanos -> nanos == listedNanos, nanos -> nanos == changedNanos, () -> {});
         })
         .toList();
   }

@@ -131,6 +131,22 @@ class FileAccessTest {
     }
   }
 
+  @Test
+  void anUploadFailsIfAWriterRestoresTheModificationTime() throws IOException {
+    Path path = root.resolve("in/b.txt");
+    FileTime modifiedTime = Files.getLastModifiedTime(path);
+    Object changeTime = Files.getAttribute(path, "unix:ctime");
+    ByteSource source = files.listCompleteInput(path.toString()).getFirst().opener().open();
+    source.read(0, ByteBuffer.allocate(4));
+    // The clock of a file system advances only with the kernel's tick.
+    while (Files.getAttribute(path, "unix:ctime").equals(changeTime)) {
+      Files.write(path, Files.readAllBytes(path));
+      Files.setLastModifiedTime(path, modifiedTime);
+    }
+
+    assertThatThrownBy(source::close).hasMessageContaining("changed during the import");
+  }
+
   private void checkManifest(String name) {
     assertThat(files.listLocation(root + "/" + name).findManifest()).isPresent();
     assertThat(files.listCompleteInput(root + "/" + name)).isNotEmpty();

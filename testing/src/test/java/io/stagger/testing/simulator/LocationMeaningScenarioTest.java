@@ -43,7 +43,8 @@ class LocationMeaningScenarioTest extends ShardScenario {
     String suffix = "/current" + subdirectory + glob;
 
     assertThat(runJob(suffix)).contains("night-1" + subdirectory + " on host host-2", "night-2");
-    assertCompletes(suffix, 3);
+    assertThat(runJob(suffix, 3)).contains("night-1" + subdirectory + " on host host-2");
+    assertCompletes(suffix, "any");
 
     writeNight(2, "night-2", subdirectory);
     assertCompletes(suffix);

@@ -122,9 +122,12 @@ class ShardEvidenceScenarioTest extends ShardScenario {
   }
 
   @Test
-  void aSequenceRunsWhileAHostIsDownAndAnotherLacksTheDirectory() throws IOException {
+  void aSequenceRunsWhileAHostLacksTheDirectoryOrIsDown() throws IOException {
     writeShard(0, "in/part-0-of-2");
     writeShard(0, "in/part-1-of-2");
+    assertHasEvidence(createSpec("/in"), "shard-names");
+    Files.delete(getPath(0, "in/part-1-of-2"));
+    writeShard(1, "in/part-1-of-2");
     stopHost(2);
 
     assertHasEvidence(createSpec("/in"), "shard-names");
@@ -160,12 +163,11 @@ class ShardEvidenceScenarioTest extends ShardScenario {
     assertThat(runJob("", "any")).contains("no worker answers in [host-2]");
   }
 
-  /** The names state the whole input, so those that count only one host need a file count. */
   @Test
-  void theSequenceOfTheOnlyAnsweringHolderIsEvidenceUnlessACountOverridesIt() throws IOException {
+  void theSequenceOfTheOnlyAnsweringHolderIsNoEvidence() throws IOException {
     writeSequencesAndStopAHolder();
 
-    assertHasEvidence(createSpec(""), "shard-names");
+    assertThat(runJob("")).contains("no worker answers in [host-2]");
     assertThat(runJob("", 2)).contains("has 1 files", "no worker answers in [host-2]");
   }
 
@@ -285,10 +287,6 @@ class ShardEvidenceScenarioTest extends ShardScenario {
     assertThat(job.getFailure().getMessage()).isEmpty();
     assertThat(job.getSummary().getInputEvidenceMap()).containsEntry("input", expectedLabel);
     return job;
-  }
-
-  private void removeHost(int host) {
-    client.call(service -> service.removeWorker("worker-" + host).thenApply(_ -> host));
   }
 
   private void writeShards(String pattern) throws IOException {

@@ -88,4 +88,8 @@ abstract class ShardScenario extends CoordinatorScenario {
     cluster.listWorkers().get(host).losePower();
     simulator.runFor(Duration.ofMinutes(3));
   }
+
+  void removeHost(int host) {
+    client.call(service -> service.removeWorker("worker-" + host).thenApply(_ -> host));
+  }
 }

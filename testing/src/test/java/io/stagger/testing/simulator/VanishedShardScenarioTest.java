@@ -131,7 +131,8 @@ class VanishedShardScenarioTest extends ShardScenario {
       writeShard(host, "volume-" + host + "/part-" + host);
       Files.createSymbolicLink(getPath(host, "links"), Path.of("volume-" + host));
     }
-    assertCompletes("/links", 3);
+    assertThat(runJob("/links", 3)).contains("leads to", "--allowed-root", "--file-count any");
+    assertCompletes("/links", "any");
     Files.createDirectory(getPath(0, "volume-9"));
     Files.delete(getPath(0, "links"));
     Files.createSymbolicLink(getPath(0, "links"), Path.of("volume-9"));

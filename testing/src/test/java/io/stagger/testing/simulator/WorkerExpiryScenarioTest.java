@@ -211,7 +211,9 @@ class WorkerExpiryScenarioTest extends EphemeralScenario {
     cluster.listWorkers().getLast().losePower();
     simulator.runFor(EXPIRY_TIME);
     client.call(service -> service.removeWorker("expired-hosts"));
-    assertThat(findFailure(spec)).isEmpty();
+    assertThat(findFailure(spec)).contains("was removed", "--file-count N");
+    assertThat(findFailure(spec.toBuilder().setInput(input.putOptions("file-count", "3")).build()))
+        .isEmpty();
   }
 
   private void returnWorker(int index) {

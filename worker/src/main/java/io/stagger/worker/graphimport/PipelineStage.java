@@ -8,6 +8,7 @@ import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.transport.proto.WorkerInfo;
+import io.stagger.worker.graphimport.proto.RowSummary;
 import io.stagger.worker.graphimport.reading.CheckedPhase;
 import io.stagger.worker.graphimport.reading.RowFormat;
 import io.stagger.worker.graphimport.reading.SplitReader;
@@ -179,9 +180,13 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
     entries.sort(
         Comparator.comparingInt((ManifestEntry entry) -> entry.getPartitions(0))
             .thenComparing(ManifestEntry::getRole));
+    RowSummary rows = CheckedPhase.decodeSummary(node.getFirstResult().toByteArray());
     context.commit(
         CommitKind.COMMIT_KIND_FINAL,
-        describeResult(completion, entries).setSequence(PipelineNode.FINAL_SEQUENCE).build(),
+        describeResult(completion, entries)
+            .mergeSummary(getListing().describeChecksums(rows.getChecksumsMap()))
+            .setSequence(PipelineNode.FINAL_SEQUENCE)
+            .build(),
         isCommitted -> {
           if (!isCommitted) {
             onRejected.run();

@@ -5,8 +5,9 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
-/** What the recorded mounts of an attempt's absent hosts say about a path. */
+/** What the recorded mounts of an attempt's absent and removed hosts say about a path. */
 record AbsentMounts(StageAssignment assignment) {
   /** Returns whether an absent host allows {@code path}, on a file system that no member has. */
   boolean mayHaveOwnFiles(Path path) {
@@ -24,6 +25,17 @@ record AbsentMounts(StageAssignment assignment) {
             && assignment.getSharingByPathMap().entrySet().stream()
                 .filter(entry -> Path.of(entry.getKey()).startsWith(realRoot))
                 .allMatch(Map.Entry::getValue));
+  }
+
+  /** Returns when a machine was last removed that had its own file system at or below a root. */
+  OptionalLong findRemovalMillis(Path root, Path realRoot) {
+    return assignment.getRemovalMillisByPathMap().entrySet().stream()
+        .filter(entry ->
+            root.normalize().startsWith(entry.getKey())
+                || realRoot.startsWith(entry.getKey())
+                || Path.of(entry.getKey()).startsWith(realRoot))
+        .mapToLong(Map.Entry::getValue)
+        .max();
   }
 
   private Optional<Boolean> findSharing(Path path) {

@@ -73,10 +73,13 @@ record FileIdentity(Path kernelDirectory) {
 
   /** Identifies {@code path} by its nearest ancestor that this process may examine. */
   long computeForbiddenHash(Path path) throws IOException {
+    Path ancestor = findExaminable(path);
+    return computeHash(ancestor, ancestor);
+  }
+
+  private static Path findExaminable(Path path) {
     Path parent = path.getParent();
-    return parent == null || Files.exists(path)
-        ? computeHash(path, path)
-        : computeForbiddenHash(parent);
+    return parent == null || Files.exists(path) ? path : findExaminable(parent);
   }
 
   static long hashParts(List<Object> parts) {
@@ -89,9 +92,10 @@ record FileIdentity(Path kernelDirectory) {
     return parent == null || file.startsWith(location) ? location : findListingRoot(parent, file);
   }
 
-  private static boolean isOnNetworkFileSystem(Path path) {
+  /** Examines the nearest ancestor of {@code path} that this process may examine. */
+  static boolean isOnNetworkFileSystem(Path path) {
     try {
-      return NETWORK_FILE_SYSTEM_TYPES.contains(Files.getFileStore(path).type());
+      return NETWORK_FILE_SYSTEM_TYPES.contains(Files.getFileStore(findExaminable(path)).type());
     } catch (IOException e) {
       // The mount table has no entry for the root of a chroot.
       return false;

@@ -12,6 +12,7 @@ import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.location.FileCount;
 import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.location.LocationListing;
+import io.stagger.formats.location.UnmodifiedSource;
 import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.RankTables;
 import io.stagger.formats.output.ResultParts;
@@ -187,7 +188,10 @@ final class HostLister {
           .setGlob(namesRankOutput(spec) ? "" : listing.getGlob())
           .putAllAliasSizes(listing.getAliasSizes());
       if (isLocalPath(spec)) {
-        input.setRealRoot(Path.of(listing.getRoot()).toRealPath().toString());
+        Path realRoot = Path.of(listing.getRoot()).toRealPath();
+        input
+            .setRealRoot(realRoot.toString())
+            .setIsOnNetworkFileSystem(FileIdentity.isOnNetworkFileSystem(realRoot));
         if (!found.isEmpty()
             || input.getManifestChecksumsCount() > 0
             || input.getNestedManifestsCount() > 0) {
@@ -200,6 +204,7 @@ final class HostLister {
       if (forbiddenRoot.isPresent()) {
         input
             .setForbiddingHost(hosts.getFirstName(hostSet))
+            .setIsForbiddenShared(FileIdentity.isOnNetworkFileSystem(forbiddenRoot.get()))
             .setForbiddenIdentity(
                 FileIdentity.THIS_MACHINE.computeForbiddenHash(forbiddenRoot.get()));
       }
@@ -215,6 +220,7 @@ final class HostLister {
       if (isLocalPath(spec)) {
         listed
             .setModifiedNanos(files.getModifiedNanos(file))
+            .setChangedNanos(UnmodifiedSource.getChangedNanos(file.name()))
             .setInodeHash(FileIdentity.computeInodeHash(Path.of(file.name())));
         checksumDirectories.findChecksum(file).ifPresent(listed::setVersionChecksum);
       }

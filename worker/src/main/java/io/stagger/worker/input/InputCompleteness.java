@@ -19,18 +19,22 @@ import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.ListedOutput;
 import io.stagger.worker.stage.AbsentHostsException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
  * Decides whether the merged listing of one input has all of its files. Invariant: an import
  * commits only if its listing is authoritative, or matches a statement of the whole input. No
- * clock, removal or earlier listing takes part. See journal/shards-need-evidence.md.
+ * earlier listing takes part, and a clock only narrows {@code --file-count any}. See
+ * journal/shards-need-evidence.md.
  */
 record InputCompleteness(
     StageAssignment assignment, Hosts hosts, InputSpec spec, ListedInput input) {
@@ -86,7 +90,8 @@ record InputCompleteness(
           : StaggerException.invalidInput(gap.get());
     }
     Evidence result = evidence.orElseGet(this::checkWithoutEvidence);
-    if (statements.findCoveringStatement().equals(Optional.of(result))) {
+    if (statements.findCoveringStatement().equals(Optional.of(result))
+        || (result == Evidence.FILE_COUNT && hasLocalShards())) {
       checkSameLinkTarget();
     }
     checkParts(result, statements);
@@ -110,7 +115,9 @@ record InputCompleteness(
     return statements
         .findCoveringStatement()
         // The user may have opted out because each machine writes a sequence of its own.
-        .filter(evidence -> evidence != Evidence.SHARD_NAMES || !getFileCount().isAny())
+        .filter(evidence ->
+            evidence != Evidence.SHARD_NAMES
+                || !(getFileCount().isAny() || mayBeSequenceOfOneHost()))
         .or(() -> Optional.of(Evidence.OUTPUT_PARTS).filter(_ -> input.getMatchesParts()))
         .or(() -> Optional.of(Evidence.OUTPUT_ROWS).filter(_ -> TableRowCounts.hasAllRows(input)));
   }
@@ -155,6 +162,10 @@ record InputCompleteness(
     InputGenerations.checkParts(location, input);
     checkNotEmpty();
     if (isAny) {
+      // An output's list of parts shows whether a removed machine had one.
+      if (input.getOutputsCount() == 0) {
+        checkWrittenAfterRemovals();
+      }
       return Evidence.ANY;
     }
     throw StaggerException.invalidInput(
@@ -165,10 +176,33 @@ record InputCompleteness(
                 .formatted(describeMissingEvidence(), missingHosts.getFirst()));
   }
 
-  /**
-   * Manifests and names are about one directory. A count is about the location, and the parts of an
-   * output have their generation.
-   */
+  /** Returns whether one host has all files, and an absent or removed one may have had others. */
+  private boolean mayBeSequenceOfOneHost() {
+    BitSet holders = Hosts.decodeSet(hosts.getAllHostsSet());
+    input.getFilesList().forEach(file -> holders.and(Hosts.decodeSet(file.getHosts())));
+    return !holders.isEmpty()
+        && (assignment.getAbsentHostsCount() > 0 || findRemovalMillis().isPresent());
+  }
+
+  private void checkWrittenAfterRemovals() {
+    long removalNanos = TimeUnit.MILLISECONDS.toNanos(findRemovalMillis().orElse(Long.MIN_VALUE));
+    for (ListedFile file : input.getFilesList()) {
+      if (file.getModifiedNanos() < removalNanos) {
+        throw StaggerException.invalidInput(
+            ("a machine with its own disk at %s was removed after %s was written, so shards may be"
+                    + " missing; pass %s with the expected number of files")
+                .formatted(spec.getLocation(), file.getName(), formatFileCount("N")));
+      }
+    }
+  }
+
+  private OptionalLong findRemovalMillis() {
+    return new AbsentMounts(assignment)
+        .findRemovalMillis(
+            Path.of(removeGlob(spec.getLocation(), input)), Path.of(input.getRealRoot()));
+  }
+
+  /** Manifests, names and a count are about one directory. An output has its generation. */
   private void checkSameLinkTarget() {
     if (input.getHostsByLinkTargetCount() > 1
         && input.getOutputsList().stream().noneMatch(ListedOutput::getContainsLocation)
@@ -183,7 +217,7 @@ record InputCompleteness(
                           .limit(2)
                           .map(entry -> entry.getKey() + " on host " + entry.getValue())
                           .collect(Collectors.joining(" and to ")),
-                  formatFileCount("N")));
+                  formatFileCount("any")));
     }
   }
 
@@ -243,7 +277,8 @@ record InputCompleteness(
         location + " does not exist on any worker, or is outside the workers' allowed roots";
     if (HostLister.isLocalPath(spec)
         && !isHint()
-        && new AbsentMounts(assignment).mayHaveOwnFiles(Path.of(location))) {
+        && (new AbsentMounts(assignment).mayHaveOwnFiles(Path.of(location))
+            || mayHaveForbiddenShardsOnAbsentHosts())) {
       message +=
           "; %s, since %s; pass --upload always if the client has all files"
               .formatted(ShardNames.MISSING_SHARDS_TEXT, ShardNames.ABSENT_HOLDER_TEXT);
@@ -253,14 +288,26 @@ record InputCompleteness(
         : new StaggerException(ErrorCode.PATH_NOT_VISIBLE, message);
   }
 
+  /** No mounts are recorded outside the allowed roots, so one host's own disk must raise doubt. */
+  private boolean mayHaveForbiddenShardsOnAbsentHosts() {
+    return assignment.getAbsentHostsCount() > 0
+        && !input.getForbiddingHost().isEmpty()
+        && !input.getIsForbiddenShared();
+  }
+
   /** It does not suggest the listed count, which would certify a loss. */
   private String describeMissingEvidence() {
-    return ("%s is on the machines' own disks, and has no evidence that it is complete; run"
+    boolean isSequence =
+        parseStatements().findCoveringStatement().equals(Optional.of(Evidence.SHARD_NAMES));
+    return ("%s is on the machines' own disks, and has no evidence that it is complete%s; run"
             + " 'stagger manifest DIR --shard I/N' in its directory on each of its N producers, list all"
             + " files in a %s there, pass %s with the expected number of files, or pass %s to accept"
             + " whatever the machines have")
         .formatted(
             spec.getLocation(),
+            isSequence
+                ? " (its numbered files are all on one machine, and one that is down or removed may have its own sequence)"
+                : "",
             InputManifest.FILE_NAME,
             formatFileCount("N"),
             formatFileCount("any"));
@@ -358,12 +405,14 @@ record InputCompleteness(
 
   /**
    * A directory counts as shared only if at least two hosts list it, all with the same inodes, and
-   * the absent hosts have the same mounts for it.
+   * the absent hosts have the same mounts for it. Several host names can share one machine's disk,
+   * which a removed machine has not seen.
    */
   private boolean isShared() {
     ByteString allHosts = hosts.getAllHostsSet();
     return hosts.getHostCount() > 1
         && !input.getHasSeparateDirectories()
+        && (input.getIsOnNetworkFileSystem() || findRemovalMillis().isEmpty())
         && input.getFilesCount() > 0
         && input.getFilesList().stream()
             .allMatch(file -> file.getHosts().equals(allHosts) && !file.getHasSeparateInodes())

@@ -7,7 +7,9 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.FileFormat;
 import io.stagger.formats.location.InputVersion;
 import io.stagger.formats.point.FileOrder;
+import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.ResourceEstimate;
+import io.stagger.transport.proto.StageKind;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
@@ -221,6 +223,17 @@ public final class InputListing {
   Map<String, String> describeSchemas() {
     return formats.stream()
         .collect(Collectors.toMap(InputFormat::name, format -> format.getSchema().description()));
+  }
+
+  /** Omits the warm start of an import, whose rows only order the vertices and may be skipped. */
+  public JobSummary describeChecksums(Map<Integer, Long> checksumsByInput) {
+    JobSummary.Builder summary = JobSummary.newBuilder();
+    checksumsByInput.forEach(
+        (index, checksum) -> summary.putInputChecksums(formats.get(index).name(), checksum));
+    if (rules.assignment().getKind() != StageKind.STAGE_KIND_JOIN) {
+      summary.removeInputChecksums(WARM_START);
+    }
+    return summary.build();
   }
 
   /** Returns the names of the files of the first input. */

@@ -23,6 +23,7 @@ public abstract class InputStage extends RuntimeStage {
     var resolver =
         new SplitResolver(
             context.getEventLoop(),
+            context,
             context.getFiles(),
             context.getBlocks(),
             rules.specs(),

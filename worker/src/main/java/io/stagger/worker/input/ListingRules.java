@@ -179,10 +179,12 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
 
   private static ListedInput mergeInputs(ListedInput first, ListedInput second) {
     ListedInput.Builder merged = first.toBuilder().mergeFrom(second);
-    if (!first.getForbiddingHost().isEmpty()
-        && !second.getForbiddingHost().isEmpty()
-        && first.getForbiddenIdentity() != second.getForbiddenIdentity()) {
-      merged.setHasForbiddenShards(true);
+    if (!first.getForbiddingHost().isEmpty() && !second.getForbiddingHost().isEmpty()) {
+      if (first.getForbiddenIdentity() == second.getForbiddenIdentity()) {
+        merged.setIsForbiddenShared(true);
+      } else {
+        merged.setHasForbiddenShards(true);
+      }
     }
     if (!first.getVisible() || !second.getVisible()) {
       return merged.build();
@@ -242,6 +244,7 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
     return merged
         .setHosts(Hosts.mergeSets(first.getHosts(), second.getHosts()))
         .setModifiedNanos(Math.max(first.getModifiedNanos(), second.getModifiedNanos()))
+        .setChangedNanos(Math.max(first.getChangedNanos(), second.getChangedNanos()))
         .setHasSeparateInodes(
             first.getHasSeparateInodes()
                 || second.getHasSeparateInodes()

@@ -18,6 +18,7 @@ import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.stage.StageBlocks;
+import io.stagger.worker.stage.StageControl;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -31,6 +32,7 @@ final class SplitResolver {
   private static final long QUOTE_SEARCH_BYTES = 8L * FileSplit.MAX_ROW_BYTES;
 
   private final EventLoop loop;
+  private final StageControl control;
   private final FileAccess files;
   private final StageBlocks stageBlocks;
   private final List<InputSpec> specs;
@@ -41,11 +43,13 @@ final class SplitResolver {
 
   SplitResolver(
       EventLoop loop,
+      StageControl control,
       FileAccess files,
       StageBlocks stageBlocks,
       List<InputSpec> specs,
       long memoryBytes) {
     this.loop = loop;
+    this.control = control;
     this.files = files;
     this.stageBlocks = stageBlocks;
     this.specs = specs;
@@ -68,7 +72,17 @@ final class SplitResolver {
               nanos ->
                   file.getHasUnequalTimes()
                       ? nanos <= file.getModifiedNanos()
-                      : nanos == file.getModifiedNanos()));
+                      : nanos == file.getModifiedNanos(),
+              nanos ->
+                  file.getHasSeparateInodes()
+                      ? nanos <= file.getChangedNanos()
+                      : nanos == file.getChangedNanos(),
+              // This reaches the loop before the reader's error, so chmod does not fail the job.
+              () ->
+                  loop.execute(() ->
+                      control.restartStage(
+                          "the inode of %s has changed, so the import starts again"
+                              .formatted(file.getName())))));
     } else {
       fetchUpload(spec.getUploadedFiles(range.getFileIndex()), range, options, onFile);
     }

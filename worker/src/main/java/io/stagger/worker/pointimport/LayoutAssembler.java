@@ -12,20 +12,24 @@ import io.stagger.formats.point.EmptyRows;
 import io.stagger.formats.point.PointSchema;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.worker.input.InputListing;
+import io.stagger.worker.input.RowChecksums;
 import io.stagger.worker.pointimport.proto.FileRowCount;
 import io.stagger.worker.pointimport.proto.ImportedPartition;
 import io.stagger.worker.pointimport.proto.PartitionReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** Orders the partitions of all workers by row, and checks that they form one dataset. */
-record LayoutAssembler(String location, List<String> fileNames, ReadOptions options) {
+record LayoutAssembler(String location, InputListing listing) {
   private static PointSchema getSchema(ImportedPartition partition) {
     return new PointSchema(partition.getDimensionCount(), partition.getColumnLengthsList());
   }
 
   Manifest createManifest(PartitionReport report, long sequence) {
+    List<String> fileNames = listing.listFileNames();
+    ReadOptions options = listing.getReadOptions(0);
     SplitQuotes quotes = new SplitQuotes();
     quotes.addSplits(report.getSplitQuotesList().stream().mapToLong(Long::longValue).toArray());
     quotes.checkFiles(fileNames::get, options);
@@ -52,6 +56,7 @@ record LayoutAssembler(String location, List<String> fileNames, ReadOptions opti
     ImportedPartition reference = ordered.getFirst();
     ExponentRange range = ExponentRange.EMPTY;
     long pointCount = 0;
+    long checksum = 0;
     IdSigns idSigns = IdSigns.NONE;
     for (ImportedPartition partition : ordered) {
       getSchema(partition)
@@ -65,6 +70,9 @@ record LayoutAssembler(String location, List<String> fileNames, ReadOptions opti
       range =
           range.union(new ExponentRange(partition.getMinExponent(), partition.getMaxExponent()));
       pointCount += partition.getRowCount();
+      checksum =
+          RowChecksums.concatenatePoints(
+              checksum, partition.getRowChecksum(), partition.getRowCount());
       idSigns = idSigns.merge(IdSigns.valueOf(partition.getIdSigns()));
     }
     Manifest.Builder manifest =
@@ -83,6 +91,9 @@ record LayoutAssembler(String location, List<String> fileNames, ReadOptions opti
     if (options.maxBadRowCount() > 0) {
       manifest.getSummaryBuilder().putMetrics("badRowCount", (double) badRowCount);
     }
-    return manifest.setSequence(sequence).build();
+    return manifest
+        .mergeSummary(listing.describeChecksums(Map.of(0, checksum)))
+        .setSequence(sequence)
+        .build();
   }
 }

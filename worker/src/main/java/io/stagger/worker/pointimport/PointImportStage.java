@@ -103,8 +103,7 @@ public final class PointImportStage extends InputStage {
   }
 
   private void startReading(InputListing listing) {
-    assembler =
-        new LayoutAssembler(spec.getLocation(), listing.listFileNames(), listing.getReadOptions(0));
+    assembler = new LayoutAssembler(spec.getLocation(), listing);
     replication.expectBytes(
         listing.estimatePointBytes() / topology.countThreads() * executor.getThreadCount());
     if (context.getAssignment().getSpec().getAlgorithm().isEmpty()) {

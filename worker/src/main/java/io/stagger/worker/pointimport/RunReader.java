@@ -17,6 +17,7 @@ import io.stagger.formats.point.PointSchema;
 import io.stagger.storage.local.BlockFormat;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.BlockRef;
+import io.stagger.worker.input.RowChecksums;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.pointimport.proto.ImportedPartition;
 import java.lang.foreign.MemorySegment;
@@ -43,6 +44,10 @@ final class RunReader implements AutoCloseable {
   private PointSchema schema = PointSchema.EMPTY;
   private long nextRunRow;
   private long badRowCount;
+
+  /** Of the rows that have been read for the current partition. */
+  private long rowChecksum;
+
   private final DeclaredRowCounts rowCounts = new DeclaredRowCounts();
   private final SplitQuotes quotes = new SplitQuotes();
   private final EmptyRows emptyRows = new EmptyRows();
@@ -71,6 +76,7 @@ final class RunReader implements AutoCloseable {
     if (nextSplit == 0) {
       remainingRowCount = countRows();
     }
+    rowChecksum = 0;
     if (!readBatch(1)) {
       close();
       return Optional.empty();
@@ -96,6 +102,7 @@ final class RunReader implements AutoCloseable {
             .setBlock(BlockFormat.describeBlock(BlockId.getDefaultInstance(), rows.block()))
             .setFileIndex(run.getFirst().getFileIndex() + schemaSplitIndex)
             .setRowCount(rows.rowCount())
+            .setRowChecksum(rowChecksum)
             .setDimensionCount(dimensionCount)
             .addAllColumnLengths(schema.columnLengths())
             .setMinExponent(exponentRange.minExponent())
@@ -241,6 +248,9 @@ final class RunReader implements AutoCloseable {
           batchIds = reader.getIds();
           idSigns = idSigns.merge(reader.getIdSigns());
         }
+        rowChecksum =
+            RowChecksums.appendPoints(
+                rowChecksum, batch, batchRowCount, schema.dimensionCount(), batchIds);
         return true;
       }
       closeReader();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.formats.location.InputVersion;
+import io.stagger.formats.location.ShardNames;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
@@ -14,6 +15,7 @@ import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -397,6 +399,18 @@ class ListingRulesTest {
         rules.mergeListings(List.of(createForbiddenListing(1), createForbiddenListing(identity)));
 
     assertThatThrownBy(() -> rules.validateListing(merged)).hasMessageContaining(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void aForbiddenLocationOfOneHostMayHaveShardsOnAnAbsentOne(int hostCount, boolean needsHost) {
+    ListingRules rules = createRules("host-2");
+    Listing merged = rules.mergeListings(Collections.nCopies(hostCount, createForbiddenListing(1)));
+
+    assertThatThrownBy(() -> rules.validateListing(merged))
+        .matches(error ->
+            String.valueOf(error.getMessage()).contains(ShardNames.ABSENT_HOLDER_TEXT)
+                == needsHost);
   }
 
   private static Listing createForbiddenListing(long identity) {

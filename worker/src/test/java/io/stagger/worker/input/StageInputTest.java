@@ -29,7 +29,6 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,8 +113,9 @@ class StageInputTest {
     }
   }
 
-  @Test
-  void anEditOutsideTheSamplesFailsTheImport() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEditOutsideTheSamplesFailsTheImport(boolean restoresTime) throws IOException {
     String content = "a.io\tb.io\n".repeat(FILE_BYTES / 10);
     Path file = Files.writeString(directory.resolve("edges.tsv"), content);
     Files.setLastModifiedTime(file, FileTime.fromMillis(0));
@@ -127,7 +127,13 @@ class StageInputTest {
         ReadingStage::new);
     harness.runUntil(() -> listedWorkerCount == 1);
 
-    Files.writeString(file, new StringBuilder(content).replace(20_000, 20_001, "c"));
+    Object changeTime = Files.getAttribute(file, "unix:ctime");
+    while (Files.getAttribute(file, "unix:ctime").equals(changeTime)) {
+      Files.writeString(file, new StringBuilder(content).replace(20_000, 20_001, "c"));
+    }
+    if (restoresTime) {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    }
 
     assertThatThrownBy(
             () -> {
@@ -136,10 +142,14 @@ class StageInputTest {
               }
             })
         .hasMessageContaining("changed during the import");
+    if (restoresTime) {
+      assertThatThrownBy(() -> harness.runUntil(() -> false))
+          .hasMessageContaining("so the import starts again");
+    }
   }
 
   /**
-   * Models a worker's own disk by writing its copy of {@code file} before each of its I/O tasks.
+   * Models a worker's own disk by linking {@code file} to its copy before each of its I/O tasks.
    */
   private static StageContext addPrivateFile(StageContext context, Path file, String content) {
     InvocationHandler handler =
@@ -149,9 +159,14 @@ class StageInputTest {
             arguments[0] =
                 (Callable<?>)
                     () -> {
-                      Files.setLastModifiedTime(
-                          Files.writeString(file, content),
-                          FileTime.fromMillis(context.getWorkerIndex()));
+                      Path copy = file.resolveSibling(context.getWorkerIndex() + ".tsv");
+                      if (Files.notExists(copy)) {
+                        Files.setLastModifiedTime(
+                            Files.writeString(copy, content),
+                            FileTime.fromMillis(context.getWorkerIndex()));
+                      }
+                      Files.deleteIfExists(file);
+                      Files.createSymbolicLink(file, copy);
                       return task.call();
                     };
           }

@@ -171,11 +171,13 @@ public final class CommitQueue {
     term.sendMessage(request.sender(), LeaderMessage.newBuilder().setReply(reply));
   }
 
-  /** A stage that runs again must list the files that the job has read before. */
+  /** A stage that runs again must list and read the data that the job has read before. */
   private boolean checkInputUnchanged(CommitRequest request) {
     JobStage stage =
         Objects.requireNonNull(term.getState().getJobs().findAttempt(request.getAttemptId()));
-    String name = RecomputePolicy.findChangedInput(stage.job(), request.getManifest());
+    String name =
+        InputChanges.findChangedInput(
+            term.getState().getJobs(), stage.job(), request.getManifest().getSummary());
     if (name != null) {
       aborter.failJob(
           stage.job(),

@@ -17,8 +17,6 @@ import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.RecomputeStage;
 import io.stagger.coordinator.proto.StageRecord;
-import io.stagger.formats.ReadOptions;
-import io.stagger.formats.location.InputVersion;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.InputSpec;
@@ -30,7 +28,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -273,25 +270,6 @@ final class RecomputePolicy {
 
   private static String describeDeletedDataset(JobRecord reader) {
     return "dataset '%s' was deleted".formatted(reader.getSpec().getDatasetName());
-  }
-
-  /**
-   * Returns the name of an input whose version in {@code manifest} differs from the required one.
-   */
-  static @Nullable String findChangedInput(JobRecord job, Manifest manifest) {
-    Map<String, String> versions = new TreeMap<>(manifest.getSummary().getInputVersionsMap());
-    if (job.getSpec().getWarmStartIsHint()) {
-      versions.remove(ReadOptions.WARM_START);
-    }
-    versions.keySet().retainAll(job.getRequiredInputVersionsMap().keySet());
-    return versions.entrySet().stream()
-        .filter(version ->
-            !InputVersion.parse(version.getValue())
-                .matchesVersion(
-                    InputVersion.parse(job.getRequiredInputVersionsOrThrow(version.getKey()))))
-        .map(Map.Entry::getKey)
-        .findFirst()
-        .orElse(null);
   }
 
   /** Returns false unless {@code failure} ends only a recomputation, and not {@code job}. */

@@ -75,6 +75,10 @@ public record CheckedPhase(Phase phase, InputListing listing, Function<RowSummar
           .forEach((input, count) ->
               totals.putUnmatchedRowCounts(
                   input, totals.getUnmatchedRowCountsOrDefault(input, 0) + count));
+      summary
+          .getChecksumsMap()
+          .forEach((input, checksum) ->
+              totals.putChecksums(input, totals.getChecksumsOrDefault(input, 0) + checksum));
       totals.setBadRowCount(totals.getBadRowCount() + summary.getBadRowCount());
       summary
           .getIdSignsMap()

@@ -2,6 +2,7 @@ package io.stagger.worker.graphimport.reading;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.stagger.formats.IdSigns;
+import io.stagger.formats.IdType;
 import io.stagger.formats.SplitQuotes;
 import io.stagger.formats.edge.CountingReader;
 import io.stagger.formats.edge.DeclaredRowCounts;
@@ -9,6 +10,7 @@ import io.stagger.formats.edge.EdgeBatch;
 import io.stagger.formats.edge.EdgeReader;
 import io.stagger.worker.graphimport.proto.RowSummary;
 import io.stagger.worker.input.InputSplit;
+import io.stagger.worker.input.RowChecksums;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class SplitReader implements AutoCloseable {
   private @Nullable EdgeReader reader;
   private int rangeIndex;
   private long rowCount;
+  private long checksum;
   private long badRowCount;
   private long unmatchedRowCount;
   private IdSigns signs = IdSigns.NONE;
@@ -46,6 +49,8 @@ public final class SplitReader implements AutoCloseable {
       signs = signs.merge(batch.idSigns);
       if (hasRows) {
         rowCount += batch.count;
+        checksum +=
+            RowChecksums.sumGraphRows(batch, format.shape(), format.idType() == IdType.STRING);
         return true;
       }
       quotes.addSplit(range.fileIndex(), range.fileSplit().start(), reader.getQuoteSummary());
@@ -62,6 +67,7 @@ public final class SplitReader implements AutoCloseable {
             .setContent(UnsafeByteOperations.unsafeWrap(content))
             .putRowCounts(inputIndex, rowCount)
             .putUnmatchedRowCounts(inputIndex, unmatchedRowCount)
+            .putChecksums(inputIndex, checksum)
             .setBadRowCount(badRowCount)
             .putIdSigns(inputIndex, signs.name());
     Arrays.stream(quotes.encodeSplits()).forEach(summary::addQuotes);
