@@ -34,10 +34,6 @@ public final class FixedPointStage extends RuntimeStage {
   private final Path spillDirectory;
   private @Nullable Driver driver;
 
-  public FixedPointStage(StageContext context) {
-    this(context, Path.of(System.getProperty("java.io.tmpdir")));
-  }
-
   /** Copies of blocks that exceed memory go to files in {@code spillDirectory}. */
   public FixedPointStage(StageContext context, Path spillDirectory) {
     super(context);
