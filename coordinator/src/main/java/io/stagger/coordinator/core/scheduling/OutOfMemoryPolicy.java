@@ -10,10 +10,12 @@ import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.grid.UnitMemory;
+import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.HaltReport;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -178,6 +180,18 @@ public final class OutOfMemoryPolicy {
 
   /** Returns why the running {@code stage} should move to {@code workers}, or null. */
   @Nullable String findRestartReason(JobStage stage, List<WorkerInfo> workers) {
+    // The first attempt on points has the members of the import, whatever their disks hold.
+    if (isMovableIteration(stage)
+        && stage.job().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_POINTS) {
+      List<WorkerInfo> selected =
+          fullDisks.selectWorkers(stage.job().getSpec(), stage.getSource(), workers);
+      Set<WorkerInfo> omitted = new HashSet<>(workers);
+      selected.forEach(omitted::remove);
+      if (!Collections.disjoint(omitted, stage.listLiveWorkers())
+          && Collections.disjoint(omitted, selectWorkers(stage, workers))) {
+        return "a worker has space for its points neither on its disk nor in memory";
+      }
+    }
     // A heap that is nearly full can slow a job to a halt without ever throwing.
     return isMovableIteration(stage)
             && lacksMemory(stage, stage.listLiveWorkers())
