@@ -12,6 +12,17 @@
 
 Refusing every location that names two records was rejected: that is the ordinary state of such a link from the second night on.
 
-**Cost.** A lookup through a link takes one round trip to the workers, and up to 2 s if none confirms the record while one is silent. With no answer, the record stands. Two control messages are new.
+## What the first fix broke
 
-**Tests.** Four tests of `MovedLinkScenarioTest`, `OutputDeletionScenarioTest.aDeletionFollowsEachMachinesLink` and `.anEarlierGenerationThatAHostHasKeptIsRemovedToo` failed before.
+A second independent tester (model) lost files with it, twice. Neither loss was in a release.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| `output delete current/clusters`, with the link at a new, empty night, removed the last night. | The record stood, since the target had none, and deletion now followed its real path. | A deletion through a link needs one worker on which the link leads to that output. |
+| After `cp -a night-1 night-2` and an overwrite, deleting night 2 also removed night 1. | A copy's `_GENERATION` makes the original's number an earlier generation of the other record. | Earlier generations are deleted only at the record's own real path. A lookup no longer takes them as proof of one output. |
+| With all workers paused, the lookup took the other night. | No answer counted as a confirmation. | It is refused, and can be repeated. |
+| After a restore, a reported output had no real path, and a deletion was reported for the link's later record. | Reports had only the location. | They have the real path. |
+
+**Cost.** A lookup or deletion through a link needs a worker, and takes one round trip, or up to 2 s if none confirms the record while one is silent. Two control messages are new.
+
+**Tests.** Nine tests of `MovedLinkScenarioTest`, `OutputDeletionScenarioTest.aDeletionFollowsEachMachinesLink` and `.anEarlierGenerationThatAHostHasKeptIsRemovedToo` failed before.

@@ -52,7 +52,7 @@ class ClusterCommandsTest {
     runOnCluster("pagerank --input @graph --tuning max-stalenes=0 --output @x")
         .requireError(2, "'max-stalenes'");
     runOnCluster("kmeans --input @points --k 2 --weighted --output @x")
-        .requireError(2, "--weighted");
+        .requireError(2, "weighted does not apply to points");
   }
 
   @Test

@@ -62,15 +62,16 @@ final class CentroidFiles {
   private static Optional<List<InputFile>> findRecordedFiles(
       String location, OutputCatalog catalog) {
     while (true) {
+      Optional<RecordedOutput> recorded = Optional.empty();
       try {
-        return RecordedOutput.findOutput(catalog, location, true)
-            .map(output -> listRecordedFiles(location, output, catalog));
+        recorded = RecordedOutput.findOutput(catalog, location, true);
+        return recorded.map(output -> listRecordedFiles(location, output, catalog));
       } catch (IllegalArgumentException e) {
         // The location ends in an invalid glob.
         throw InputFile.createReadError(location, e);
       } catch (StaggerException e) {
         // An export or a deletion has followed the lookup, so the next one finds another record.
-        if (e.getCode() != ErrorCode.CONFLICT) {
+        if (e.getCode() != ErrorCode.CONFLICT || recorded.isEmpty()) {
           throw e;
         }
       }

@@ -10,6 +10,7 @@ import io.stagger.coordinator.metadata.CatalogRules;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobSubmission;
 import io.stagger.coordinator.metadata.JobTable;
+import io.stagger.coordinator.metadata.OutputCatalog;
 import io.stagger.coordinator.metadata.OutputCatalog.Match;
 import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.DatasetView;
@@ -222,7 +223,10 @@ final class LeaderService implements ClusterService {
               if (query instanceof OutputQuery.ByPath byPath
                   && !byPath.allowsUnverified()
                   && !matches.isEmpty()) {
-                leader.getLinkChecker().checkMatch(matches.getFirst(), call.future);
+                leader
+                    .getLinkChecker()
+                    .checkLookup(
+                        matches.getFirst(), call.future, () -> call.future.complete(matches));
               } else {
                 call.future.complete(matches);
               }
@@ -261,12 +265,23 @@ final class LeaderService implements ClusterService {
     return startCall((leader, call) -> {
       PublishedOutput output =
           new CatalogRules(leader.getTerm().getState()).getOutput(path, generation);
+      Runnable proposeDeletion =
+          () ->
+              leader
+                  .getTerm()
+                  .proposeEntry(
+                      entry,
+                      _ ->
+                          leader
+                              .getOutputDeleter()
+                              .deleteDirectories(output, call.future::complete),
+                      call.future::completeExceptionally);
       leader
-          .getTerm()
-          .proposeEntry(
-              entry,
-              _ -> leader.getOutputDeleter().deleteDirectories(output, call.future::complete),
-              call.future::completeExceptionally);
+          .getLinkChecker()
+          .checkDeletion(
+              new Match(OutputCatalog.normalizePath(path), output),
+              call.future,
+              () -> call.runAsLeader(_ -> proposeDeletion.run()));
     });
   }
 

@@ -6,22 +6,21 @@ import io.stagger.coordinator.core.term.ConditionWaiters;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.OutputCatalog;
 import io.stagger.coordinator.metadata.OutputCatalog.Match;
+import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.PathResolution;
 import io.stagger.transport.proto.PublishedOutput;
-import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
-/**
- * Checks a record that was found by the name of a link, which may have moved since its export. The
- * record stands unless the link leads to another recorded output, and on no worker to this one.
- */
+/** Asks the workers whether the link by which a record was found still leads to its output. */
 final class LinkChecker {
   /** Below the response timeout of the clients. */
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -29,8 +28,8 @@ final class LinkChecker {
   private final Term term;
   private final ConditionWaiters waiters;
 
-  /** For each request, the path hashes that workers have answered, by incarnation. */
-  private final Map<Long, Map<Long, Long>> answersByRequestId = new HashMap<>();
+  /** For each request, the workers' answers by incarnation. */
+  private final Map<Long, Map<Long, PathResolution>> answersByRequestId = new HashMap<>();
 
   private long requestCount;
 
@@ -39,59 +38,83 @@ final class LinkChecker {
     this.waiters = waiters;
   }
 
-  /** Completes {@code reply} with {@code match}, or with {@code CONFLICT}. */
-  void checkMatch(Match match, CompletableFuture<List<Match>> reply) {
+  /**
+   * Fails {@code reply} unless the record may be read. It may if the link leads to no other record,
+   * as on machines that have replaced those of the export.
+   */
+  void checkLookup(Match match, CompletableFuture<?> reply, Runnable onSuccess) {
+    OutputCatalog catalog = term.getState().getOutputs().getCatalog();
+    checkLink(
+        match,
+        answer -> catalog.getOutput(answer.getPathHash()).getGeneration() > 0,
+        reply,
+        onSuccess);
+  }
+
+  /** Fails {@code reply} unless the link leads to the record's output on some worker. */
+  void checkDeletion(Match match, CompletableFuture<?> reply, Runnable onSuccess) {
+    checkLink(match, _ -> true, reply, onSuccess);
+  }
+
+  private void checkLink(
+      Match match,
+      Predicate<PathResolution> isConflict,
+      CompletableFuture<?> reply,
+      Runnable onSuccess) {
     if (!match.isByLink()) {
-      reply.complete(List.of(match));
+      onSuccess.run();
       return;
     }
     long requestId = term.getFirstScope() + requestCount++;
-    Map<Long, Long> answers = new LinkedHashMap<>();
+    Map<Long, PathResolution> answers = new LinkedHashMap<>();
     answersByRequestId.put(requestId, answers);
     var request = PathResolution.newBuilder().setRequestId(requestId).setLocation(match.path());
-    List<WorkerInfo> workers = term.getState().getWorkers().listSchedulable();
-    for (WorkerInfo worker : workers) {
-      term.sendMessage(Peer.of(worker), LeaderMessage.newBuilder().setPathResolution(request));
+    List<WorkerRecord> workers =
+        term.getState().getWorkers().listWorkers().stream().filter(WorkerRecord::getUp).toList();
+    for (WorkerRecord worker : workers) {
+      term.sendMessage(
+          Peer.of(worker.getInfo()), LeaderMessage.newBuilder().setPathResolution(request));
     }
-    long pathHash = match.output().getPathHash();
+    BooleanSupplier isConfirmed =
+        () -> answers.values().stream().anyMatch(answer -> leadsTo(answer, match.output()));
     waiters.waitUntil(
-        () -> answers.containsValue(pathHash) || answers.size() >= workers.size(),
+        () -> isConfirmed.getAsBoolean() || answers.size() >= workers.size(),
         TIMEOUT,
         () -> {
           answersByRequestId.remove(requestId);
-          answers.values().stream()
-              .filter(_ -> !answers.containsValue(pathHash))
-              .map(term.getState().getOutputs().getCatalog()::getOutput)
-              .filter(other -> isOtherOutput(other, match.output()))
-              .findFirst()
-              .ifPresentOrElse(
-                  other -> reply.completeExceptionally(createError(match, other)),
-                  () -> reply.complete(List.of(match)));
+          if (answers.isEmpty()) {
+            reply.completeExceptionally(
+                new StaggerException(
+                    ErrorCode.REFUSED,
+                    "%s has a symbolic link, and no worker answers where it leads; try again, or name the output by its real path"
+                        .formatted(match.path())));
+          } else if (!isConfirmed.getAsBoolean()
+              && answers.values().stream().anyMatch(isConflict)) {
+            reply.completeExceptionally(createConflict(match));
+          } else {
+            onSuccess.run();
+          }
         });
   }
 
-  /** Machines whose links differ can give one output a record for each real path. */
-  private static boolean isOtherOutput(PublishedOutput other, PublishedOutput found) {
-    return other.getGeneration() > 0
-        && !OutputCatalog.listEarlierGenerations(found).contains(other.getGeneration());
+  /** The real path may differ between machines, but the generation does not. */
+  private static boolean leadsTo(PathResolution answer, PublishedOutput output) {
+    return answer.getPathHash() == output.getPathHash()
+        || answer.getGeneration() == output.getGeneration();
   }
 
-  private static StaggerException createError(Match match, PublishedOutput other) {
+  private static StaggerException createConflict(Match match) {
+    String realPath = match.output().getRealPath();
     return new StaggerException(
         ErrorCode.CONFLICT,
-        "%s leads to the output %s on the workers, but its last export has written %s; name one by its real path"
-            .formatted(
-                match.path(),
-                other.getRealPath().isEmpty() ? other.getLocation() : other.getRealPath(),
-                match.output().getRealPath().isEmpty()
-                    ? "another output"
-                    : match.output().getRealPath()));
+        "the last export to %s has written %s, but the link now leads elsewhere on the workers; name one by its real path"
+            .formatted(match.path(), realPath.isEmpty() ? "an output" : realPath));
   }
 
   void recordAnswer(Peer sender, PathResolution answer) {
-    Map<Long, Long> answers = answersByRequestId.get(answer.getRequestId());
+    Map<Long, PathResolution> answers = answersByRequestId.get(answer.getRequestId());
     if (answers != null) {
-      answers.put(sender.incarnation(), answer.getPathHash());
+      answers.put(sender.incarnation(), answer);
     }
   }
 }

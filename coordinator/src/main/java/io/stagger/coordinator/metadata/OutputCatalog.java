@@ -59,7 +59,7 @@ public final class OutputCatalog {
   }
 
   /** Removes repeated and trailing slashes, and {@code .} segments. */
-  private static String normalizePath(String path) {
+  public static String normalizePath(String path) {
     return Stream.of(path.split("/", -1))
         .filter(name -> !name.isEmpty() && !name.equals("."))
         .collect(Collectors.joining("/", "/", ""));

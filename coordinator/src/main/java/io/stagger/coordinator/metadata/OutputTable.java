@@ -298,6 +298,10 @@ public final class OutputTable {
               .findOutput(List.of(report.getLocation()))
               .map(OutputCatalog.Match::output)
               .filter(named -> named.getGeneration() > recorded.getGeneration())
+              // The link may have moved back. Reports of earlier releases have no real path.
+              .filter(_ ->
+                  report.getRealPath().isEmpty()
+                      || report.getGeneration() != recorded.getGeneration())
               .orElse(recorded);
       boolean isRunning =
           current.getAttemptsList().stream()
@@ -321,6 +325,9 @@ public final class OutputTable {
                 .setGeneration(report.getGeneration())
                 .setSubmitMillis(report.getSubmitMillis())
                 .setSourceJobId(report.getSourceJobId());
+        if (!report.getRealPath().isEmpty()) {
+          output.setRealPath(report.getRealPath());
+        }
         if (recorded.getGeneration() > 0) {
           // Without a time, no worker deletes it.
           output

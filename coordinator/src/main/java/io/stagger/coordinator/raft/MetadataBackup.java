@@ -87,13 +87,15 @@ public final class MetadataBackup {
         }
       }
     }
-    if (!copy.hasStorage(identity)) {
+    Path logDirectory = copy.getLogDirectory(identity);
+    if (!copy.hasStorage(identity) || Files.notExists(logDirectory.resolve("raft-meta"))) {
       throw StaggerException.invalidInput(
           "backup %s is incomplete: it has no log of %s".formatted(path, identity.value()));
     }
+    // An object store keeps no empty directory.
+    Files.createDirectories(logDirectory.resolveSibling("sm"));
     try {
-      var validator =
-          new LogValidator(copy.getLogDirectory(identity), copy.openMarker(identity).getEntry());
+      var validator = new LogValidator(logDirectory, copy.openMarker(identity).getEntry());
       validator.recoverLog();
       validator.checkSnapshot();
     } catch (UnreadableLogException e) {

@@ -58,6 +58,19 @@ class DeclaredRestoreTest {
     cluster.waitUntilAllHold("first");
   }
 
+  /** An object store keeps no empty directory. */
+  @Test
+  void aBackupIsRestoredWithoutItsEmptySnapshotDirectory() throws IOException {
+    Path backup = backUpSoleMember();
+    Path snapshots = cluster.listFiles(0, "sm").getFirst();
+    Files.delete(backup.resolve(cluster.getDirectory(0).relativize(snapshots)));
+
+    restoreBackup(backup, 0);
+
+    cluster.startAll();
+    cluster.waitUntilAllHold("first");
+  }
+
   @Test
   void aDamagedOrMisplacedBackupChangesNothing() throws IOException {
     Path backup = backUpSoleMember();

@@ -45,12 +45,76 @@ class MovedLinkScenarioTest extends OutputScenario {
   }
 
   @Test
-  void aLookupThroughALinkNeedsNoWorker() {
-    long generation = findRecord(LINKED_OUTPUT).orElseThrow().getGeneration();
-
+  void aLookupThroughALinkIsRefusedWhileNoWorkerAnswers() {
     cluster.listWorkers().forEach(worker -> worker.getProcess().pause());
 
-    assertThat(lookUpOutput().output().getGeneration()).isEqualTo(generation);
+    var reply = cluster.findLeader().getService().listOutputs(createQuery());
+    simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(reply).isCompletedExceptionally();
+  }
+
+  @Test
+  void aDeletionRefusesALinkThatHasMovedToAnEmptyNight() throws IOException {
+    setLink("night-2");
+
+    assertThatThrownBy(() -> deleteOutput(LINKED_OUTPUT)).hasMessageContaining("real path");
+
+    assertThat(findRecord(FIRST_OUTPUT).orElseThrow().getIsDeleted()).isFalse();
+    assertThat(getPath(0, FIRST_OUTPUT + "/job.json")).exists();
+  }
+
+  @Test
+  void aNightThatHasReplacedACopyOfAnotherStaysDistinctFromIt() throws IOException {
+    setLink("night-2");
+    for (int host = 0; host < 3; host++) {
+      Path source = getPath(host, FIRST_OUTPUT);
+      Path copy = getPath(host, "night-2/out");
+      try (var files = Files.walk(source)) {
+        for (Path file : files.toList()) {
+          Files.copy(file, copy.resolve(source.relativize(file)));
+        }
+      }
+    }
+    exportCentroids(LINKED_OUTPUT);
+    setLink("night-1");
+
+    assertThat(deleteOutput("night-2/out")).isEmpty();
+
+    assertThat(getPath(0, FIRST_OUTPUT + "/job.json")).exists();
+    assertThatThrownBy(this::lookUpOutput).hasMessageContaining("name one by its real path");
+  }
+
+  @Test
+  void aDeletionFindsTheTargetOfAReportedOutput() throws IOException {
+    var backup = cluster.getConsensus().takeBackup();
+    setLink("night-2");
+    exportCentroids(LINKED_OUTPUT);
+    simulator.runFor(Duration.ofSeconds(2));
+    restoreBackup(backup, 0, 1, 2);
+    setLink("night-3");
+
+    assertThat(deleteOutput("night-2/out")).isEmpty();
+
+    assertThat(getPath(0, "night-2/out")).doesNotExist();
+  }
+
+  @Test
+  void aRestoreKeepsTheDeletionOfTheLinksTarget(@TempDir Path data) throws IOException {
+    for (var worker : cluster.listWorkers()) {
+      worker.setDataDirectory(Files.createDirectory(data.resolve(worker.getHost())));
+    }
+    restartOnly(0, 1, 2);
+    setLink("night-2");
+    exportCentroids(LINKED_OUTPUT);
+    var backup = cluster.getConsensus().takeBackup();
+    deleteOutput(FIRST_OUTPUT);
+    simulator.runFor(Duration.ofSeconds(2));
+    setLink("night-1");
+
+    restoreBackup(backup, 0, 1, 2);
+
+    assertThat(findRecord(FIRST_OUTPUT).orElseThrow().getIsDeleted()).isTrue();
   }
 
   @Test
@@ -114,8 +178,11 @@ class MovedLinkScenarioTest extends OutputScenario {
   }
 
   private Match lookUpOutput() {
-    var query = new OutputQuery.ByPath(List.of(getLocation(LINKED_OUTPUT)), true, false);
-    return client.call(service -> service.listOutputs(query)).getFirst();
+    return client.call(service -> service.listOutputs(createQuery())).getFirst();
+  }
+
+  private OutputQuery createQuery() {
+    return new OutputQuery.ByPath(List.of(getLocation(LINKED_OUTPUT)), true, false);
   }
 
   private void setLink(String target) throws IOException {

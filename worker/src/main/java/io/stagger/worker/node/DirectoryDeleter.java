@@ -47,7 +47,9 @@ final class DirectoryDeleter {
     FileAccess files = environment.files();
     for (String directory : listDirectories(request, knownPaths)) {
       long pathHash = OutputGenerations.hashRealPath(directory);
-      for (long generation : request.getGenerationsList()) {
+      // At another real path, an earlier generation may be the output that a copy came from.
+      int generationCount = pathHash == request.getPathHash() ? request.getGenerationsCount() : 1;
+      for (long generation : request.getGenerationsList().subList(0, generationCount)) {
         var replacement =
             new OutputGenerations.Replacement(directory, pathHash, generation, _ -> true);
         if (!request.getIsConfirmed() && OutputGenerations.isStale(files, replacement)) {

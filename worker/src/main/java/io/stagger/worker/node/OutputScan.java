@@ -107,6 +107,7 @@ final class OutputScan {
               PublishedOutput.newBuilder()
                   .setLocation(location)
                   .setPathHash(pathHash)
+                  .setRealPath(FileAccess.resolveRealPath(location).toString())
                   .setGeneration(Math.abs(generation))
                   .setIsDeleted(generation < 0)
                   .build());
@@ -128,6 +129,7 @@ final class OutputScan {
           PublishedOutput.newBuilder()
               .setLocation(location)
               .setPathHash(OutputGenerations.computePathHash(location))
+              .setRealPath(FileAccess.resolveRealPath(location).toString())
               .setGeneration(generation.map(Generation::number).orElse(0L))
               .setSubmitMillis(
                   ExportTimes.findSubmitTime(jobJson).map(Instant::toEpochMilli).orElse(0L))

@@ -270,18 +270,20 @@ public final class WorkerNode {
   }
 
   private void resolvePath(PathResolution request) {
-    Consumer<Long> sendAnswer =
-        pathHash ->
-            leader.send(
-                WorkerMessage.newBuilder()
-                    .setResolvedPath(request.toBuilder().setPathHash(pathHash))
-                    .build());
     environment
         .blockingPool()
         .submit(
-            () -> OutputGenerations.computePathHash(request.getLocation()),
-            sendAnswer,
-            _ -> sendAnswer.accept(0L));
+            () ->
+                request.toBuilder()
+                    .setPathHash(OutputGenerations.computePathHash(request.getLocation()))
+                    .setGeneration(
+                        OutputGenerations.findGeneration(
+                                FileAccess.resolveRealPath(request.getLocation()))
+                            .filter(generation -> !generation.isCopy())
+                            .map(OutputGenerations.Generation::number)
+                            .orElse(0L)),
+            answer -> leader.send(WorkerMessage.newBuilder().setResolvedPath(answer).build()),
+            cause -> LOG.warn("cannot resolve {}: {}", request.getLocation(), cause.toString()));
   }
 
   private void deleteStaleOutputs(List<PublishedOutput> outputs) {
