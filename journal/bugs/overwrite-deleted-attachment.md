@@ -8,6 +8,6 @@
 
 **Fix.** `--init`, `--warm-start`, `--jar` and `--attachment` get the same check. The output's own centroids remain a valid start.
 
-**What remains.** A job does not record these paths, so a later `job result --overwrite` cannot check them. Nor does a Python request keep the path of its centroids.
+A later `job result --overwrite` and Python are [covered too](later-export-deletes-attachment.md).
 
 **Test.** `JobArgumentsTest.overwriteKeepsAFileThatTheClientReads` failed before.

@@ -1,10 +1,11 @@
 """Replacing an output must not delete an input of its job."""
 
+import shutil
 from pathlib import Path
 
 import pytest
 
-from stagger import JobStatus, StaggerError, define_pagerank
+from stagger import JobStatus, StaggerError, define_assign, define_kmeans, define_pagerank
 from stagger.input_protection import check_input_survives
 
 
@@ -61,3 +62,24 @@ def test_export_over_http_keeps_an_input(client, tmp_path, is_main_input, on_wor
     with pytest.raises(StaggerError, match=r"INVALID_INPUT.*replacing the output would delete"):
         client._wait_until(JobStatus.model_validate(export), lambda job: job.has_ended, None)
     assert source.exists()
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_an_export_keeps_the_centroids_that_its_job_has_read(client, tmp_path, is_nested):
+    points, output = tmp_path / "points.csv", tmp_path / "output"
+    points.write_text("x,y\n0.5,1.5\n7.5,3.5\n2.5,9.5\n")
+    client.run_job(define_kmeans(points, k=2), output)
+    client.run_job(define_kmeans(points, k=2, warm_start=output), output, overwrite=True)
+    source = shutil.copytree(output, output / "archive") if is_nested else output
+    if is_nested:
+        request = define_kmeans(points, k=2, warm_start=source)
+    else:
+        request = define_assign(points, centroids=source)
+
+    with pytest.raises(StaggerError, match="contains the input"):
+        client.run_job(request, output, overwrite=True)
+    job = client.wait_for_job(client.submit_job(request).id)
+    with pytest.raises(StaggerError, match="contains the input"):
+        client.export_result(job.id, output, overwrite=True)
+
+    assert (source / "centroids.npy").exists()

@@ -257,7 +257,9 @@ class Client:
             fingerprints = fingerprints | {CENTROID_COLUMNS: request.centroid_columns}
         body = encode_request(request)
         body |= {"idempotencyKey": key, "deadlineSeconds": deadline_seconds}
-        body["fingerprints"] = fingerprints
+        body["fingerprints"] = fingerprints | {
+            f"source {name}": location for name, location in request.attachment_sources.items()
+        }
         if request.attachments:
             # The job keeps the blocks, and the lease expires.
             lease_id = self._send_request("POST", "/v1/uploads")["leaseId"]

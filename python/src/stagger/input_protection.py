@@ -30,8 +30,9 @@ def check_input_survives(source: str, output: str, *, is_main_input: bool, overw
 def check_side_inputs_survive(request: JobRequest, output: str, *, overwrite: bool) -> None:
     """Check the side inputs before their job runs."""
     body = encode_request(request)
-    for source in filter(None, [body["vertexList"], *body["vertexValues"].values()]):
-        check_input_survives(source["location"], output, is_main_input=False, overwrite=overwrite)
+    inputs = filter(None, [body["vertexList"], *body["vertexValues"].values()])
+    for source in [*(item["location"] for item in inputs), *request.attachment_sources.values()]:
+        check_input_survives(source, output, is_main_input=False, overwrite=overwrite)
 
 
 def _create_error(source: str, output: str) -> StaggerError:

@@ -68,6 +68,7 @@ class JobRequest:
 
     `is_init_warm_start` states that the attachment `init` comes from an earlier output.
     `init_source` describes the path of `init` or `centroids`, if the catalog may have its record.
+    `attachment_sources` has, by attachment name, a location that no export may delete.
     `centroid_columns` is the fingerprint of the columns of the job that has computed them.
     """
 
@@ -85,6 +86,7 @@ class JobRequest:
     is_init_warm_start: bool = False
     init_source: CentroidSource | None = None
     centroid_columns: str | None = field(default=None, repr=False)
+    attachment_sources: Mapping[str, str] = field(default_factory=dict, repr=False)
 
 
 def define_pagerank(
@@ -161,6 +163,8 @@ def define_kmeans(
         attachments=attachments,
         is_init_warm_start=is_init_warm_start,
         init_source=init_source,
+        # This permits replacing the output itself, but no directory above it.
+        attachment_sources={"init": f"{location}/job.json"} if output else {},
         centroid_columns=compute_column_fingerprint(output.job if output else None),
     )
 
@@ -196,6 +200,7 @@ def define_assign(
         parameters={"k": len(centroids), "metric": metric, "distances": distances or None},
         attachments={"centroids": encode_centroids(centroids, len(centroids))},
         init_source=source,
+        attachment_sources={"centroids": f"{location}/centroids.npy"} if output else {},
         centroid_columns=compute_column_fingerprint(output.job if output else None),
     )
 

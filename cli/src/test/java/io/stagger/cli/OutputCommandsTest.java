@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Warm starts, downloads and {@code stagger output} beside outputs on the workers. */
 class OutputCommandsTest {
@@ -65,6 +67,39 @@ class OutputCommandsTest {
     runOnCluster(download).requireSuccess();
     runOnCluster("output delete @unknown").requireError(2, "no output on the workers");
     runOnCluster("output delete ").requireError(2, "must not be empty");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --output-on-workers"})
+  void aLaterExportKeepsTheFilesThatTheClientHasRead(String exportOption) throws IOException {
+    String name = "source" + exportOption.length();
+    String export = " --overwrite --output @" + name + exportOption;
+    runOnCluster(KMEANS.strip() + export).requireSuccess();
+    runOnCluster("job result " + runJob(KMEANS + "--init @" + name) + export).requireSuccess();
+    Path init =
+        Files.write(directory.resolve(name + "/a.csv"), List.of("1,1", "2,2", "3,3", "4,4"));
+    Path attachment =
+        Files.write(directory.resolve(name + "/a.bin"), new byte[4 * 2 * Float.BYTES]);
+
+    for (String command :
+        List.of(
+            KMEANS + "--init " + init,
+            KMEANS + "--warm-start " + init,
+            "assign --input @points.csv --centroids @" + name,
+            "submit --algorithm kmeans --input @points.csv --parameter k=4 --attachment init="
+                + attachment)) {
+      runOnCluster("job result " + runJob(command) + export)
+          .requireError(2, "contains the input file");
+    }
+
+    assertThat(List.of(init, attachment)).allMatch(Files::exists);
+  }
+
+  private static String runJob(String command) throws IOException {
+    return runOnCluster(command + " --overwrite --output @other")
+        .requireSuccess()
+        .get("id")
+        .asText();
   }
 
   @Test

@@ -8,7 +8,9 @@ import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.Sync;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.RankTables;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class JobRequest {
   /** The fingerprint of the attachments, and of the locations and options of the inputs. */
   public static final String INPUTS_FINGERPRINT = "inputs";
+
+  /** With an attachment's name, the fingerprint of a location that no export may delete. */
+  public static final String SOURCE_FINGERPRINT_PREFIX = "source ";
 
   private final @Nullable String algorithm;
   private final InputKind kind;
@@ -89,6 +94,12 @@ public final class JobRequest {
   public JobRequest putAttachment(String name, byte[] content) {
     attachments.put(name, content);
     return this;
+  }
+
+  /** States where the attachment {@code name} was read, so that no export replaces that file. */
+  public JobRequest putAttachmentSource(String name, String location) {
+    return putFingerprint(
+        SOURCE_FINGERPRINT_PREFIX + name, FileAccess.resolveLocation(Path.of(""), location));
   }
 
   /** Adds files of {@code id value} rows, such as {@code teleport}, to a graph job. */

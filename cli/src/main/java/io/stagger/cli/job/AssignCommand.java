@@ -4,6 +4,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.InputKind;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointMatrix;
 import java.io.IOException;
 import java.util.Map;
@@ -53,6 +54,10 @@ public final class AssignCommand extends AlgorithmCommand {
             .putParameter("k", centroids.rowCount())
             .putAttachment("centroids", InitialCentroids.encodeAttachment(centroids));
     labelOptions.putParameters(request);
-    return request;
+    return request.putAttachmentSource(
+        "centroids",
+        JobFile.findJob(centroidLocation).isPresent()
+            ? StagedOutput.resolveCentroids(FileAccess.createUnrestricted(), centroidLocation)
+            : centroidLocation);
   }
 }

@@ -13,6 +13,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.stream.Stream;
 
 /** Finds the files that the value of {@code --init} names. */
@@ -22,7 +23,26 @@ final class CentroidFiles {
   /** The arrays that the catalog keeps with the record of a k-means output. */
   private static final List<String> RECORDED_ARRAYS = List.of(CENTROIDS, "initial-centroids");
 
+  private static final String DOWNLOAD_SUFFIX = " (from the cluster).npy";
+
   private CentroidFiles() {}
+
+  /**
+   * Returns what no export may delete if k-means starts from {@code files}, which were listed at
+   * {@code location}. For the centroids of an output that is its {@code job.json}, which permits
+   * replacing that output, but no directory above it.
+   */
+  static Optional<String> findInitSource(String location, List<InputFile> files) {
+    String name = files.getFirst().name();
+    if (name.endsWith(DOWNLOAD_SUFFIX)) {
+      return Optional.empty();
+    }
+    Matcher array = InitialCentroids.OUTPUT_ARRAY.matcher(name);
+    return Optional.of(
+        array.matches() && JobFile.findJob(array.group(1)).isPresent()
+            ? JobFile.resolveName(array.group(1), StagedOutput.JOB_FILE)
+            : location);
+  }
 
   /** Like {@link #listFiles}, but takes an output on the workers from its current generation. */
   static List<InputFile> listCurrentFiles(String location, OutputCatalog catalog) {
@@ -126,6 +146,6 @@ final class CentroidFiles {
           int offset = (int) Math.min(position, content.length);
           target.put(content, offset, Math.min(target.remaining(), content.length - offset));
         };
-    return new InputFile(location + " (from the cluster).npy", content.length, 0, () -> source);
+    return new InputFile(location + DOWNLOAD_SUFFIX, content.length, 0, () -> source);
   }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the value of {@code --init} or {@code --centroids}. */
 public final class InitialCentroids {
   /** The centroids in an output. Group 1 is its directory. */
-  private static final Pattern OUTPUT_ARRAY =
+  static final Pattern OUTPUT_ARRAY =
       Pattern.compile("(.*)/(initial-)?centroids(/part-\\d+)?\\.npy");
 
   private InitialCentroids() {}

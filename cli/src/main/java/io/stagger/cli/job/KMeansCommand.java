@@ -4,6 +4,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.client.JobRequest;
 import io.stagger.client.OutputCatalog;
 import io.stagger.client.model.InputKind;
+import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.point.PointMatrix;
 import java.io.IOException;
@@ -94,18 +95,16 @@ public final class KMeansCommand extends AlgorithmCommand {
     String init = initOption == null ? warmStart : initOption;
     if (init != null) {
       checkInitSurvives(init);
+      List<InputFile> files = CentroidFiles.listCurrentFiles(init, getWarmStartCatalog());
       PointMatrix centroids =
-          InitialCentroids.readFiles(
-              "init",
-              CentroidFiles.listCurrentFiles(init, getWarmStartCatalog()),
-              input,
-              inputOptions,
-              sideOptions);
+          InitialCentroids.readFiles("init", files, input, inputOptions, sideOptions);
       if (centroids.rowCount() != clusterCount) {
         throw StaggerException.invalidInput(
             "%s has %d rows, but --k is %d".formatted(init, centroids.rowCount(), clusterCount));
       }
       request.putAttachment("init", InitialCentroids.encodeAttachment(centroids));
+      CentroidFiles.findInitSource(init, files)
+          .ifPresent(source -> request.putAttachmentSource("init", source));
     }
     return request;
   }

@@ -78,9 +78,16 @@ public final class SubmitCommand extends GraphCommand {
     vertexValues.forEach(
         (name, location) -> request.putVertexValues(name, sideOptions.createInput(name, location)));
     for (Map.Entry<String, String> attachment : attachments.entrySet()) {
-      request.putAttachment(attachment.getKey(), readAttachment(attachment.getValue()));
+      attachFile(request, attachment.getKey(), attachment.getValue());
     }
     return request;
+  }
+
+  private JobRequest attachFile(JobRequest request, String name, String location)
+      throws IOException {
+    return request
+        .putAttachment(name, readAttachment(location))
+        .putAttachmentSource(name, location);
   }
 
   private byte[] readAttachment(String location) throws IOException {
@@ -113,8 +120,7 @@ public final class SubmitCommand extends GraphCommand {
     }
     try (var loader = new URLClassLoader(new URL[] {file.toUri().toURL()});
         var _ = new ClassLoaderScope(loader)) {
-      return createAlgorithmRequest(loader, inputOptions)
-          .putAttachment("jar", readAttachment(file.toString()));
+      return attachFile(createAlgorithmRequest(loader, inputOptions), "jar", file.toString());
     } catch (ServiceConfigurationError | LinkageError e) {
       throw new StaggerException(
           ErrorCode.INVALID_INPUT,

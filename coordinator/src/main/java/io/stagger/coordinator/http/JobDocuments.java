@@ -1,6 +1,7 @@
 package io.stagger.coordinator.http;
 
 import io.stagger.api.ErrorCode;
+import io.stagger.client.JobRequest;
 import io.stagger.client.model.ErrorDetail;
 import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
@@ -52,9 +53,13 @@ final class JobDocuments {
   private JobDocuments() {}
 
   static List<String> listSideInputs(JobSpec spec) {
-    return Stream.concat(
-            Stream.of(spec.getVertexList()), spec.getVertexValuesMap().values().stream())
-        .map(InputSpec::getLocation)
+    Stream<InputSpec> inputs =
+        Stream.concat(Stream.of(spec.getVertexList()), spec.getVertexValuesMap().values().stream());
+    Stream<String> attachmentSources =
+        spec.getAttachmentsMap().keySet().stream()
+            .map(name ->
+                spec.getFingerprintsOrDefault(JobRequest.SOURCE_FINGERPRINT_PREFIX + name, ""));
+    return Stream.concat(inputs.map(InputSpec::getLocation), attachmentSources)
         .filter(location -> !location.isEmpty())
         .sorted()
         .toList();
