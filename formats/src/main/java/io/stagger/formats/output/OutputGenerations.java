@@ -198,15 +198,13 @@ public final class OutputGenerations {
     long generation = replacement.generation();
     var exportedFiles = new ExportedFiles(target);
     try {
-      staging.create();
-      staging.replaceTarget(state -> {
+      staging.deleteTarget(state -> {
         if (readGeneration(state) != generation) {
           throw new TargetChangedException();
         }
         new ReplacementPolicy(replacement.isReplaceableJob(), true).checkTarget(location, state);
         exportedFiles.checkNoAddedFiles(location, state.listFiles());
       });
-      Files.deleteIfExists(target);
       return true;
     } catch (TargetChangedException | DirectoryNotEmptyException e) {
       // Another worker of this machine has deleted the output, or has published a new one.

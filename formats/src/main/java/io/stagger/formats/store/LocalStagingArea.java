@@ -178,6 +178,42 @@ final class LocalStagingArea implements StagingArea {
   }
 
   @Override
+  public void deleteTarget(TargetCheck check) throws IOException {
+    try {
+      create();
+    } catch (FileSystemException e) {
+      deleteTargetByRename(check);
+      return;
+    }
+    replaceTarget(check);
+    Files.deleteIfExists(target);
+  }
+
+  /** Needs no free block for a directory, and so makes no claim. A publisher would need blocks. */
+  private void deleteTargetByRename(TargetCheck check) throws IOException {
+    check.checkTarget(observeTarget());
+    Path unreachable = createDeletionPath(directory);
+    if (!renameIfPresent(target, unreachable)) {
+      return;
+    }
+    try {
+      check.checkTarget(new LocalTargetState(unreachable));
+    } catch (IOException | RuntimeException e) {
+      try {
+        renamePath(unreachable, target);
+      } catch (IOException failure) {
+        throw createRestoreError(unreachable, failure);
+      }
+      throw e;
+    }
+    FileOperations.deleteTree(unreachable);
+  }
+
+  private static Path createDeletionPath(Path sibling) {
+    return sibling.resolveSibling(NAME_PREFIX + UUID.randomUUID() + "-deleted");
+  }
+
+  @Override
   public void restoreTarget(TargetCheck check) throws IOException {
     boolean hadTarget = renameIfPresent(previous, content);
     if (!hadTarget) {
@@ -288,7 +324,7 @@ final class LocalStagingArea implements StagingArea {
   private static void deleteStagingDirectory(Path directory) throws IOException {
     // After the rename, a late writer cannot add a file to a directory that is being emptied.
     // It can create the directory again, so each deletion needs its own name.
-    Path unreachable = directory.resolveSibling(NAME_PREFIX + UUID.randomUUID() + "-deleted");
+    Path unreachable = createDeletionPath(directory);
     if (renameIfPresent(directory, unreachable)) {
       if (holdsUnreplacedOutput(unreachable)) {
         renamePath(unreachable, directory);

@@ -51,6 +51,11 @@ public interface StagingArea {
    */
   void replaceTarget(TargetCheck check) throws IOException;
 
+  /** Deletes a local target that {@code check} accepts, even on a full disk. Needs no content. */
+  default void deleteTarget(TargetCheck check) throws IOException {
+    throw new UnsupportedOperationException("cannot delete the target of " + getLocation());
+  }
+
   /** Undoes {@link #replaceTarget} in a local directory, if {@code check} accepts the target. */
   default void restoreTarget(TargetCheck check) throws IOException {
     throw new UnsupportedOperationException("the replaced output of " + getLocation() + " is gone");

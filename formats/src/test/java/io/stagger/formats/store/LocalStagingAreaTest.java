@@ -27,6 +27,32 @@ class LocalStagingAreaTest {
 
   @TempDir Path directory;
 
+  /** A file in place of the staging directory fails its creation, as a full disk does. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void deletesOnlyAnAcceptedTargetWithoutAStagingDirectory(int acceptedCheckCount)
+      throws IOException {
+    publishMarker("old");
+    Path target = directory.resolve("out");
+    var staging = new LocalStagingArea(target, directory, "full");
+    Path obstacle = Files.createFile(Path.of(staging.getLocation()));
+    var checkCount = new AtomicInteger();
+    StagingArea.TargetCheck check =
+        _ -> {
+          if (checkCount.incrementAndGet() > acceptedCheckCount) {
+            throw new IOException("rejected");
+          }
+        };
+
+    if (acceptedCheckCount == 2) {
+      staging.deleteTarget(check);
+      assertThat(directory.toFile().listFiles()).containsOnly(obstacle.toFile());
+    } else {
+      assertThatThrownBy(() -> staging.deleteTarget(check)).hasMessage("rejected");
+      assertThat(target.resolve("job.json")).hasContent("old");
+    }
+  }
+
   @Test
   void deletesARecreatedDirectoryWhileItsFirstDeletionIsPaused() throws IOException {
     String location = stageMarker("aborted", true).getLocation();

@@ -179,8 +179,16 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public long getFreeBytes() throws IOException {
-    long reservedBytes = Math.min(MAX_RESERVED_BYTES, fileStore.getTotalSpace() / 20);
-    return fileStore.getUsableSpace() - reservedBytes;
+    return subtractReserve(fileStore.getUsableSpace(), fileStore.getTotalSpace());
+  }
+
+  /** Like {@link #getFreeBytes}, for the file system of {@code path}. */
+  public static long measureFreeBytes(Path path) {
+    return subtractReserve(path.toFile().getUsableSpace(), path.toFile().getTotalSpace());
+  }
+
+  private static long subtractReserve(long usableBytes, long totalBytes) {
+    return usableBytes - Math.min(MAX_RESERVED_BYTES, totalBytes / 20);
   }
 
   @Override

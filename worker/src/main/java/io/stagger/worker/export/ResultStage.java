@@ -19,6 +19,9 @@ import java.util.function.Consumer;
 
 /** A stage that writes the {@link ExportTask}s of a committed result. */
 abstract class ResultStage extends RuntimeStage {
+  /** A row with a numeric id and a float64 takes up to this much more as text. */
+  private static final long TEXT_BYTES_PER_BLOCK_BYTE = 3;
+
   final StageAssignment assignment;
   final int worker;
   final List<ExportTask> tasks;
@@ -27,6 +30,7 @@ abstract class ResultStage extends RuntimeStage {
 
   final TopTransfer topTransfer;
   private final Path spillDirectory;
+  private final DiskReserve reserve;
 
   ResultStage(StageContext context, Path spillDirectory) {
     super(context);
@@ -37,6 +41,7 @@ abstract class ResultStage extends RuntimeStage {
     channel = messenger.getChannel(Envelope.Channel.CONTROL);
     topTransfer = new TopTransfer(channel, executor);
     this.spillDirectory = spillDirectory;
+    reserve = new DiskReserve(spillDirectory, assignment.getSpec().getExport().getLocation());
   }
 
   final TopRows createTopRows() {
@@ -81,7 +86,9 @@ abstract class ResultStage extends RuntimeStage {
         "write result",
         () -> {
           tops.forEach(top -> writer.addTopRows(top, parts, task.chunk(), task.chunkCount()));
-          return writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount());
+          return reserve.runWrite(
+              TEXT_BYTES_PER_BLOCK_BYTE * task.block().getLength() / task.chunkCount(),
+              () -> writer.writeTables(parts, task.index(), task.chunk(), task.chunkCount()));
         },
         onWritten);
   }
