@@ -47,5 +47,5 @@ Asking only the running machines once a night of this release is found would spa
 
 ## Remains
 
-- A night of 637f048 has no record. A client that can read the parent, on a machine without that night's directory, does not see it.
+- A night that the client reaches neither directly nor by a recorded name is [skipped](bugs/outputs-that-no-record-shows.md).
 - `--local` on a machine without the directory, or an earlier release's client, can still write at a recorded path. That machine then refuses `--init`, and the others use the record.

@@ -27,7 +27,7 @@
 
 At first a deadline, or a failure on every machine, ended a recorded export as `FAILED`, and the workers then renamed. That broke the promise that a failed export creates no output.
 `JobAborter` now turns each such failure into a wait. A failure can also be proposed just before the record commits, so entries of metadata version 1 ignore it.
-The cost: an export whose blocks are lost waits until it is cancelled, and so do the jobs that read its path. A restore still fails every running export, since the lost history may have replaced its output.
+An export whose blocks are lost [renames what it has prepared](bugs/recorded-export-without-result.md). A restore still fails every running export, since the lost history may have replaced its output.
 
 ## Deletion
 

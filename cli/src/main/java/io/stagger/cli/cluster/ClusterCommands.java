@@ -117,6 +117,10 @@ public final class ClusterCommands {
         }
         Thread.sleep(POLL_INTERVAL);
       }
+      // The leader refuses the repeat if a machine has the only copy of an output's parts.
+      client.getCluster().workers().stream()
+          .filter(worker -> workerIds.contains(worker.id()) && worker.state().equals("DRAINED"))
+          .forEach(worker -> client.drainWorker(worker.id()));
       return printResult(Map.of("drained", workerIds), "Drained " + String.join(", ", workerIds));
     }
 

@@ -23,6 +23,7 @@ import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.OpenLease;
 import io.stagger.coordinator.proto.ResultLease;
+import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.coordinator.proto.WorkerState;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.BlockRef;
@@ -318,6 +319,7 @@ final class LeaderService implements ClusterService {
             "worker '%s' retains blocks that another metadata backup may name, and a drain does not copy them; finish the restore first: stop it, delete blocks/retained-before-* in its data directory, and start it"
                 .formatted(nodeId));
       }
+      checkPartsRemain(leader, nodeId);
       return LogEntry.newBuilder().setDrainWorker(nodeId);
     });
   }
@@ -348,7 +350,22 @@ final class LeaderService implements ClusterService {
           ErrorCode.CONFLICT,
           "worker '" + nodeId + "' is not drained yet; wait for the state DRAINED");
     }
+    checkPartsRemain(leader, nodeId);
     return LogEntry.newBuilder().setRemoveWorker(nodeId);
+  }
+
+  /** A drain moves no output, so the last drained worker of a machine may not be safe to stop. */
+  private static void checkPartsRemain(Leader leader, String nodeId) {
+    ClusterState state = leader.getTerm().getState();
+    WorkerRecord worker = state.getWorkers().findWorker(nodeId);
+    if (worker == null || !worker.getUp() || !worker.getDraining()) {
+      return;
+    }
+    String host = worker.getInfo().getHost();
+    if (state.getWorkers().listWorkers().stream()
+        .noneMatch(other -> other.getInfo().getHost().equals(host) && !other.getDraining())) {
+      new CatalogRules(state).checkHasNoParts(host);
+    }
   }
 
   @Override

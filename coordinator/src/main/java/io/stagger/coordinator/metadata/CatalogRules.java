@@ -15,6 +15,8 @@ import java.util.Optional;
 public final class CatalogRules {
   static final int MAX_RECORD_COUNT = 100_000;
 
+  private static final int MAX_NAMED_OUTPUT_COUNT = 10;
+
   /** What may make a commit of a later attempt acceptable. */
   public enum Remedy {
     /** The end of the export that is publishing. */
@@ -54,6 +56,28 @@ public final class CatalogRules {
         || (generation > 0 && generation >= restore.getScope());
   }
 
+  /**
+   * Like {@link OutputCatalog#listForHost}, but after a restore it ends before a record with an
+   * undecided attempt. A worker would delete the prepared directory, although an unreported host
+   * may show that the lost history has recorded it.
+   */
+  public List<PublishedOutput> listApplicableOutputs(String host, long version) {
+    List<PublishedOutput> page = catalog.listForHost(host, version);
+    long versionLimit =
+        page.stream()
+            .filter(output -> hasLaterAttempt(output) && !isVerified(output.getGeneration()))
+            .mapToLong(PublishedOutput::getVersion)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return page.stream().filter(output -> output.getVersion() < versionLimit).toList();
+  }
+
+  private static boolean hasLaterAttempt(PublishedOutput output) {
+    return output.getAttemptsList().stream()
+        .anyMatch(
+            attempt -> attempt.getHasEnded() && attempt.getGeneration() > output.getGeneration());
+  }
+
   private String describeUnverified(String path) {
     return "a later output at %s may be on %s"
         .formatted(path, RestoreState.describeUnreported(restore.listUnscannedNames()));
@@ -89,6 +113,25 @@ public final class CatalogRules {
           ErrorCode.CONFLICT,
           "%s is an output on the workers; export on the workers again, or delete it with 'stagger output delete'"
               .formatted(export.getLocation()));
+    }
+  }
+
+  /** Throws {@code CONFLICT} if {@code host} has the only copy of a part of a current output. */
+  public void checkHasNoParts(String host) {
+    List<String> locations =
+        catalog
+            .streamCurrentOutputs()
+            .filter(output -> output.getPartHostsList().contains(host))
+            .map(PublishedOutput::getLocation)
+            .toList();
+    if (!locations.isEmpty()) {
+      throw new StaggerException(
+          ErrorCode.CONFLICT,
+          "%s is drained, but has the only copy of parts of %d outputs on the workers, such as %s; export each again with 'stagger job result', or delete it with 'stagger output delete'. Otherwise copy those parts into the same directories of a machine that stays, and stop this machine's workers before you remove them"
+              .formatted(
+                  host,
+                  locations.size(),
+                  locations.reversed().stream().limit(MAX_NAMED_OUTPUT_COUNT).toList()));
     }
   }
 

@@ -15,9 +15,11 @@ import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.PublishedOutput;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Ends and deletes jobs, and applies retention to the ones that have ended. */
@@ -52,10 +54,12 @@ public final class JobTermination {
     return summary.build();
   }
 
-  /** Ignores the failure of an export that has committed its record in the meantime. */
+  /** Ignores the failure of an export that has committed its record, unless it has lost data. */
   void endJob(EndJob command) {
     if (state.getMetadataVersion() == 0
         || command.getState() != JobState.JOB_STATE_FAILED
+        || (state.getMetadataVersion() >= 2
+            && command.getFailure().getKind() == FailureKind.FAILURE_KIND_DATA_LOST)
         || !state.getOutputs().isRecordedExport(jobs.getJob(command.getJobId()))) {
       forceEnd(command);
     }
@@ -214,6 +218,15 @@ public final class JobTermination {
   private void applyRetention(EndJob command) {
     List<JobRecord> ended =
         jobs.listJobs().stream().filter(job -> !JobTable.isActive(job)).toList();
+    // Only its result can restore an output whose machine has vanished.
+    Set<String> ephemeralJobIds =
+        state
+            .getOutputs()
+            .getCatalog()
+            .streamCurrentOutputs()
+            .filter(PublishedOutput::getHasEphemeralParts)
+            .map(PublishedOutput::getSourceJobId)
+            .collect(Collectors.toSet());
     ended.stream()
         .filter(job -> job.hasLastRound() && job.getExportVersion() > 0)
         .sorted(Comparator.comparingLong(JobRecord::getExportVersion).reversed())
@@ -221,7 +234,7 @@ public final class JobTermination {
         .values()
         .stream()
         .flatMap(results -> results.stream().skip(RETAINED_RESULT_COUNT))
-        .filter(job -> !isBeingExported(job.getId()))
+        .filter(job -> !isBeingExported(job.getId()) && !ephemeralJobIds.contains(job.getId()))
         .filter(job -> !(command.getKeepsRecentLookups() && isRecentLookup(job)))
         .forEach(job -> jobs.putJob(job.toBuilder().clearLastRound()));
     ended.stream()

@@ -178,9 +178,14 @@ public final class OutputCatalog {
       if (page.size() >= DIRECTIVE_PAGE_SIZE && output.getVersion() > page.getLast().getVersion()) {
         break;
       }
+      PublishedOutput.Builder record = output.toBuilder().clearRealPathsByHost();
+      if (output.containsRealPathsByHost(host)) {
+        record.putRealPathsByHost(host, output.getRealPathsByHostOrThrow(host));
+      }
       page.add(
-          output.toBuilder()
+          record
               .clearAbsentHosts()
+              .clearPartHosts()
               .clearJobJson()
               .clearEarlierGenerations()
               .clearCentroids()
@@ -211,6 +216,11 @@ public final class OutputCatalog {
   /** Returns a view of all records, least recently changed first. */
   Collection<PublishedOutput> getOutputs() {
     return Collections.unmodifiableCollection(outputsByPathHash.values());
+  }
+
+  /** Streams the records that no user has deleted. */
+  Stream<PublishedOutput> streamCurrentOutputs() {
+    return outputsByPathHash.values().stream().filter(output -> !output.getIsDeleted());
   }
 
   /** Lists the records with an attempt that has not ended. */
@@ -257,7 +267,9 @@ public final class OutputCatalog {
   }
 
   private static List<String> listNames(PublishedOutput output) {
-    return Stream.of(output.getLocation(), output.getRealPath())
+    return Stream.concat(
+            Stream.of(output.getLocation(), output.getRealPath()),
+            output.getRealPathsByHostMap().values().stream())
         .filter(path -> !path.isEmpty())
         .map(OutputCatalog::normalizePath)
         .toList();

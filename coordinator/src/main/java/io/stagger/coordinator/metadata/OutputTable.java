@@ -21,12 +21,14 @@ import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.ReplacedGeneration;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.UnpublishedAttempt;
+import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -44,6 +46,9 @@ public final class OutputTable {
 
   /** Of the job.json that stands in for a missing {@code JobSpec.source_job_json}. */
   private static final int MAX_JOB_JSON_LENGTH = 8 << 10;
+
+  /** Of the records in one assignment. A link that moves every night adds one each time. */
+  private static final int MAX_LINKED_OUTPUT_COUNT = 8;
 
   private static final String CENTROIDS_FILE = "centroids.npy";
 
@@ -136,7 +141,7 @@ public final class OutputTable {
 
   /** Returns whether the running export {@code jobId} has committed a record. */
   public boolean hasRecordedAttempt(String jobId) {
-    return streamRunningAttempts(jobId).anyMatch(PublicationAttempt::getIsConfirmed);
+    return findRecordOfExport(jobId).isPresent();
   }
 
   /** Returns whether the active {@code job} has changed a record, so that it must not fail. */
@@ -144,6 +149,15 @@ public final class OutputTable {
     return job.getSpec().hasExport()
         && (hasRecordedAttempt(job.getId())
             || JobStage.getLastStage(job).getRecord().getResult().getHasOutputGeneration());
+  }
+
+  /** Returns the record that the running export {@code jobId} has committed. */
+  public Optional<PublishedOutput> findRecordOfExport(String jobId) {
+    return catalog.listActiveOutputs().stream()
+        .filter(output ->
+            output.getAttemptsList().stream()
+                .anyMatch(attempt -> isRunning(attempt, jobId) && attempt.getIsConfirmed()))
+        .findAny();
   }
 
   private Stream<PublicationAttempt> streamRunningAttempts(String jobId) {
@@ -371,6 +385,8 @@ public final class OutputTable {
   private static PublishedOutput.Builder clearGeneration(PublishedOutput.Builder output) {
     return output
         .clearAbsentHosts()
+        .clearPartHosts()
+        .clearHasEphemeralParts()
         .clearJobJson()
         .clearCentroids()
         .clearIsDeleted()
@@ -444,6 +460,7 @@ public final class OutputTable {
           clearGeneration(earlier.toBuilder())
               .clearReplacedGenerations()
               .clearAttempts()
+              .clearRealPathsByHost()
               .clearEarlierGenerations());
     }
     if (state.getMetadataVersion() > 0 && earlier.getGeneration() > 0) {
@@ -458,6 +475,13 @@ public final class OutputTable {
     clearGeneration(output)
         .setJobJson(selectJobJson(stage.job().getSpec()))
         .setRealPath(manifest.getOutputRealPath())
+        .clearRealPathsByHost()
+        .putAllRealPathsByHost(manifest.getOutputRealPathsByHostMap())
+        .addAllPartHosts(manifest.getOutputPartHostsList())
+        .setHasEphemeralParts(
+            stage.getAssignment().getMembersList().stream()
+                .filter(WorkerInfo::getIsEphemeral)
+                .anyMatch(member -> manifest.getOutputPartHostsList().contains(member.getHost())))
         .setLocation(export.getLocation())
         .setSourceJobId(export.getSourceJobId())
         .setSubmitMillis(stage.getAssignment().getSubmitMillis())
@@ -508,8 +532,27 @@ public final class OutputTable {
   }
 
   void addToAssignment(StageAssignment.Builder assignment) {
-    assignment.addAllPublishedPathHashes(
-        catalog.listPathHashes(assignment.getSpec().getExport().getLocation()));
+    List<Long> recordHashes =
+        catalog.listPathHashes(assignment.getSpec().getExport().getLocation());
+    assignment.addAllPublishedPathHashes(recordHashes);
+    recordHashes.stream()
+        .map(catalog::getOutput)
+        .filter(output -> output.getRealPathsByHostCount() > 0)
+        .sorted(Comparator.comparingLong(PublishedOutput::getGeneration).reversed())
+        .limit(MAX_LINKED_OUTPUT_COUNT)
+        .forEach(output ->
+            assignment
+                .addLinkedOutputsBuilder()
+                .setRealPath(output.getRealPath())
+                .putAllRealPathsByHost(output.getRealPathsByHostMap()));
+    if (state.getMetadataVersion() >= 2) {
+      findRecordOfExport(assignment.getJobId())
+          .filter(_ ->
+              BlockTable.listBlockIds(assignment.getSource()).stream()
+                  .anyMatch(state.getBlocks()::isLost))
+          .ifPresent(output ->
+              assignment.setPreparedOutput(output.toBuilder().clearJobJson().clearCentroids()));
+    }
     if (assignment.getAbsentHostsCount() > 0) {
       pathHashes.stream()
           .filter(pathHash -> catalog.getOutput(pathHash).getGeneration() == 0)

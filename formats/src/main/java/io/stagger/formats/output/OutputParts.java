@@ -6,6 +6,7 @@ import io.stagger.formats.store.NameFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,16 @@ public final class OutputParts {
 
   static String formatLine(String partName, String host, long size) {
     return partName + "\t" + host + "\t" + size;
+  }
+
+  /** Lists the distinct hosts that {@code lines} name. */
+  public static List<String> listHosts(Collection<String> lines) {
+    return lines.stream()
+        .map(LINE::matcher)
+        .filter(Matcher::matches)
+        .map(line -> line.group("host"))
+        .distinct()
+        .toList();
   }
 
   /** Adds the list to an output that is not published yet. */

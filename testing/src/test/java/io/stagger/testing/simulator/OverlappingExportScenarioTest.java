@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.files.FileOperations;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.ExportTimes;
 import io.stagger.testing.disk.SimulatedDisk;
@@ -540,6 +541,26 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     assertOnlyOutput("second");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPublicationIsFinishedIfTheBackupHasItsCheckpointButNotItsRecord(boolean isPublisherLate)
+      throws IOException {
+    overwriteUntilCheckpoint();
+    Backup backup = cluster.getConsensus().takeBackup();
+    simulator.runUntil(() -> countNewOutputs() > 0, Duration.ofSeconds(5));
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    cluster.getConsensus().declareRestore(backup);
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+    IntStream.range(0, HOST_COUNT)
+        .filter(host -> hasNewOutput(host) != isPublisherLate)
+        .forEach(host -> cluster.listWorkers().get(host).startIfStopped());
+    simulator.runFor(Duration.ofSeconds(20));
+
+    restartStoppedWorkers();
+
+    assertOnlyOutput("second");
+  }
+
   @Test
   void aPublicationIsFinishedIfTheBackupHasItsAttemptButNotItsCheckpoint() throws IOException {
     restoreBackupOfRunningAttempt(cluster.getConsensus()::declareRestore);
@@ -586,7 +607,6 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("A later attempt writes the output again, instead of renaming what is prepared")
   void aRecordedExportCompletesWithoutItsResult() throws IOException {
     String exportId = overwriteUntilRecord();
     for (WorkerSlot worker : cluster.listWorkers()) {
@@ -598,6 +618,45 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     simulator.runFor(Duration.ofMinutes(3));
 
     assertThat(getJobState(exportId)).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    assertWholeOutput("out");
+    assertThat(countNewOutputs()).isEqualTo(HOST_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecordedExportFailsOnceItsResultAndAPreparedPartAreLost(boolean isRemoved)
+      throws IOException {
+    String exportId = overwriteUntilRecord();
+    for (WorkerSlot worker : cluster.listWorkers()) {
+      worker.losePower();
+      worker.replaceDisk(new SimulatedDisk());
+    }
+    cluster.listWorkers().stream()
+        .filter(worker -> !isOnFirstHost(worker))
+        .forEach(WorkerSlot::startIfStopped);
+    simulator.runFor(Duration.ofMinutes(1));
+    assertThat(getJobState(exportId)).isEqualTo(JobState.JOB_STATE_RUNNING);
+
+    if (isRemoved) {
+      for (int index = 0; index < cluster.listWorkers().size(); index += HOST_COUNT) {
+        String nodeId = "worker-" + index;
+        client.call(service -> service.removeWorker(nodeId));
+      }
+    } else {
+      try (Stream<Path> entries = Files.list(mountHost(0))) {
+        for (Path entry : entries.toList()) {
+          FileOperations.deleteTree(entry);
+        }
+      }
+      restartStoppedWorkers();
+    }
+    simulator.runFor(Duration.ofMinutes(3));
+
+    assertThat(getJobState(exportId)).isEqualTo(JobState.JOB_STATE_FAILED);
+  }
+
+  private boolean isOnFirstHost(WorkerSlot worker) {
+    return cluster.listWorkers().indexOf(worker) % HOST_COUNT == 0;
   }
 
   /** Stops every node between two renames, and starts only the coordinators again. */

@@ -73,6 +73,9 @@ public final class ExportStage extends ResultStage {
 
   /** Returns the stage for the options of the export. */
   public static Stage createStage(StageContext context, Path spillDirectory) {
+    if (context.getAssignment().hasPreparedOutput()) {
+      return new RenamingExportStage(context);
+    }
     ExportSpec spec = context.getAssignment().getSpec().getExport();
     return ExportOptions.parse(spec.getOptionsMap()).isPublishedByWorkers()
         ? new PublishingExportStage(context, spillDirectory)

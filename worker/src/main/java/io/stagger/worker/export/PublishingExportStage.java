@@ -4,6 +4,7 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.api.result.ResultPart;
 import io.stagger.formats.output.OutputGenerations;
+import io.stagger.formats.output.OutputParts;
 import io.stagger.formats.output.ResultWriter;
 import io.stagger.formats.output.TopRows;
 import io.stagger.formats.output.TopRun;
@@ -19,6 +20,7 @@ import io.stagger.worker.stage.WorkQueue;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -56,7 +58,8 @@ final class PublishingExportStage extends ResultStage {
 
   private final WorkQueue<ExportTask> queue;
   private final CentroidBroadcast centroids;
-  private String realPath = "";
+  private RecordPaths recordPaths = new RecordPaths("", Map.of());
+  private List<String> partHosts = List.of();
   private String stagingLocation = "";
   private boolean isCreator;
   private boolean needsAllHosts;
@@ -111,7 +114,7 @@ final class PublishingExportStage extends ResultStage {
               sendMessage(child, ExportMessage.Kind.KIND_STAGING_CREATED);
             }
           }
-          realPath = staging.realPath();
+          written.putRealPathsByHost(assignment.getMembers(worker).getHost(), staging.realPath());
           isCreator = staging.isCreator();
           stagingLocation = staging.location();
           if (staging.earlierGeneration() > 0) {
@@ -139,6 +142,7 @@ final class PublishingExportStage extends ResultStage {
         observedGenerations.addAll(message.getObservedGenerationsList());
         addDirectories(message.getDirectoryCount(), message.getReplacesOutput());
         written.addAllArrayTasks(message.getArrayTasksList());
+        written.putAllRealPathsByHost(message.getRealPathsByHostMap());
         onWritten();
       }
       case KIND_TOP_ROWS -> topTransfer.onPage(sender, WorkerTree.ROOT, payload, top);
@@ -277,10 +281,16 @@ final class PublishingExportStage extends ResultStage {
   }
 
   private void startPublication() {
-    long pathHash = OutputGenerations.hashRealPath(realPath);
+    recordPaths =
+        RecordPaths.selectPaths(
+            written.getRealPathsByHostOrThrow(assignment.getMembers(worker).getHost()),
+            written.getRealPathsByHostMap(),
+            assignment.getLinkedOutputsList());
+    long pathHash = recordPaths.computePathHash();
     long hostCount =
         assignment.getMembersList().stream().map(WorkerInfo::getHost).distinct().count();
     boolean isShared = written.getDirectoryCount() == 1 && hostCount > 1;
+    partHosts = isShared ? List.of() : OutputParts.listHosts(partLines);
     // After a checkpoint, the existing output may be one that this export has published.
     boolean replacesOutput =
         assignment.hasCheckpoint()
@@ -319,7 +329,9 @@ final class PublishingExportStage extends ResultStage {
         createManifest()
             .setSequence(1)
             .setConfirmsOutput(true)
-            .setOutputRealPath(realPath)
+            .setOutputRealPath(recordPaths.realPath())
+            .putAllOutputRealPathsByHost(recordPaths.realPathsByHost())
+            .addAllOutputPartHosts(partHosts)
             .setOutputPublishMillis(publishMillis)
             .addAllOutputResultNames(resultNames),
         this::publishOutput);
@@ -435,7 +447,7 @@ final class PublishingExportStage extends ResultStage {
       return Manifest.newBuilder();
     }
     return Manifest.newBuilder()
-        .setOutputPathHash(OutputGenerations.hashRealPath(realPath))
+        .setOutputPathHash(recordPaths.computePathHash())
         .setHasOutputGeneration(true);
   }
 }

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +129,12 @@ public final class StaleOutputs {
       return output.getAttempts(0).getLocation();
     }
     // A link in the location may have moved since the export.
-    return output.getRealPath().isEmpty() ? output.getLocation() : output.getRealPath();
+    return findOwnRealPath(output)
+        .orElse(output.getRealPath().isEmpty() ? output.getLocation() : output.getRealPath());
+  }
+
+  private static Optional<String> findOwnRealPath(PublishedOutput output) {
+    return output.getRealPathsByHostMap().values().stream().findAny();
   }
 
   /**
@@ -229,7 +235,7 @@ public final class StaleOutputs {
         attempts, output.getGeneration(), output.getIsDeleted() ? null : policy);
   }
 
-  private static ReplacementPolicy createPolicy(PublishedOutput export) {
+  static ReplacementPolicy createPolicy(PublishedOutput export) {
     return ExportOptions.parse(export.getOptionsMap()).createPolicy(export.getSourceJobId());
   }
 
@@ -246,7 +252,9 @@ public final class StaleOutputs {
     var replacement =
         new OutputGenerations.Replacement(
             location,
-            output.getPathHash(),
+            findOwnRealPath(output)
+                .map(OutputGenerations::hashRealPath)
+                .orElse(output.getPathHash()),
             generation,
             (isWithdrawn ? RESULT_ONLY_POLICY : createPolicy(export)).isReplaceableJob());
     if (OutputGenerations.deleteIfStale(files, replacement)) {

@@ -1,6 +1,7 @@
 package io.stagger.coordinator.core.membership;
 
 import io.stagger.coordinator.core.term.Term;
+import io.stagger.coordinator.metadata.CatalogRules;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.JobTable;
@@ -178,10 +179,8 @@ public final class DirectiveSender {
             .addAllPublishedOutputs(
                 heartbeat.getSequence() == 0
                     ? List.of()
-                    : state
-                        .getOutputs()
-                        .getCatalog()
-                        .listForHost(worker.host(), heartbeat.getOutputVersion()))
+                    : new CatalogRules(state)
+                        .listApplicableOutputs(worker.host(), heartbeat.getOutputVersion()))
             .setReplyRequested(replyRequested);
     attempts.forEach((attemptId, attempt) -> {
       Binding binding = attempt.liveMembers().get(worker.incarnation());

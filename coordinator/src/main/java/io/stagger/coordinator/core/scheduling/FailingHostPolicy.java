@@ -32,7 +32,8 @@ final class FailingHostPolicy {
     if (kind == FailureKind.FAILURE_KIND_REFUSED && !report.getOutOfMemory()) {
       return false;
     }
-    if (!needsCompletion(stage)) {
+    // Without a result, no other host can write the parts of this one.
+    if (!needsCompletion(stage) || stage.getAssignment().hasPreparedOutput()) {
       return false;
     }
     Set<String> failingHosts =

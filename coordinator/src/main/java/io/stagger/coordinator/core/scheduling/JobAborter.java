@@ -13,10 +13,14 @@ import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.PublishedOutput;
+import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Aborts attempts and fails jobs that cannot continue. */
@@ -53,7 +57,10 @@ public final class JobAborter {
 
   /** Fails the job, unless the workers that the attempt lacks may return and avoid the failure. */
   void failAttempt(JobStage stage, Failure failure, boolean needsAllHosts) {
-    if (deferredFailures.tryDeferFailure(stage, failure, needsAllHosts)) {
+    if (stage.getAssignment().hasPreparedOutput()
+        && failure.getKind() == FailureKind.FAILURE_KIND_DATA_LOST) {
+      proposeFailure(stage.job(), failure);
+    } else if (deferredFailures.tryDeferFailure(stage, failure, needsAllHosts)) {
       abortAttempt(stage, failure.getMessage());
     } else {
       failJob(stage.job(), failure);
@@ -74,10 +81,12 @@ public final class JobAborter {
   void failJob(JobRecord job, Failure failure) {
     if (term.getState().getOutputs().isRecordedExport(job)) {
       postponeExport(job, failure.getMessage());
-      return;
-    } else if (recomputations.tryAbandon(job, failure)) {
-      return;
+    } else if (!recomputations.tryAbandon(job, failure)) {
+      proposeFailure(job, failure);
     }
+  }
+
+  private void proposeFailure(JobRecord job, Failure failure) {
     EndJob.Builder end =
         monitor.createEndCommand(job, JobState.JOB_STATE_FAILED).setFailure(failure);
     if (job.getAccepted() && failure.getKind() == FailureKind.FAILURE_KIND_REFUSED) {
@@ -137,17 +146,42 @@ public final class JobAborter {
       return true;
     }
     boolean isLost = blocks.isLost(unavailable);
+    Optional<PublishedOutput> prepared =
+        term.getState().getOutputs().findRecordOfExport(job.getId()).filter(_ -> isLost);
+    if (prepared.isPresent() && hasAllPartHosts(prepared.get())) {
+      // The next attempt only renames what the machines have prepared.
+      return true;
+    }
     RecomputePolicy.Obstacle obstacle = recomputations.recomputeData(job, manifest, isLost);
     String reason =
         blocks.describeUnavailable(unavailable)
             + (obstacle == null
                 ? ExportOptions.RECOMPUTING_SUFFIX
                 : "; it cannot be recomputed: " + obstacle.cause());
-    if (isLost && obstacle != null && !obstacle.isTemporary()) {
-      failJob(job, FailureKind.FAILURE_KIND_DATA_LOST, reason);
-    } else {
+    if (!isLost || obstacle == null || obstacle.isTemporary()) {
       monitor.setWaitReason(job.getId(), reason);
+    } else if (prepared.isEmpty()) {
+      failJob(job, FailureKind.FAILURE_KIND_DATA_LOST, reason);
+    } else if (term.getState()
+        .getWorkers()
+        .listHosts()
+        .containsAll(prepared.get().getPartHostsList())) {
+      monitor.setWaitReason(job.getId(), "a machine with prepared parts is down, and " + reason);
+    } else {
+      proposeFailure(
+          job,
+          Failure.newBuilder()
+              .setKind(FailureKind.FAILURE_KIND_DATA_LOST)
+              .setMessage("a machine with prepared parts is gone, and " + reason)
+              .build());
     }
     return false;
+  }
+
+  private boolean hasAllPartHosts(PublishedOutput output) {
+    return term.getState().getWorkers().listSchedulable().stream()
+        .map(WorkerInfo::getHost)
+        .collect(Collectors.toSet())
+        .containsAll(output.getPartHostsList());
   }
 }

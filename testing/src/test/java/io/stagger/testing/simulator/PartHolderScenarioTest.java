@@ -1,0 +1,91 @@
+package io.stagger.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each part of an output on the workers is on one machine, which may leave the cluster. */
+class PartHolderScenarioTest extends OutputScenario {
+  private static final String OUTPUT = "out";
+  private static final int HOST_COUNT = 4;
+  private static final int RETAINED_RESULT_COUNT = 20;
+
+  @TempDir Path root;
+
+  @Test
+  void aMachineWithPartsIsSafeToStopOnlyAfterAnotherExport() throws IOException {
+    startHosts(HOST_COUNT, HOST_COUNT, root);
+    String jobId = runJob();
+    exportJob(jobId, OUTPUT);
+    int host = findPartHolder();
+
+    drainWorker(host);
+
+    assertThatThrownBy(() -> drainWorker(host)).hasMessageContaining(getLocation(OUTPUT));
+    assertThatThrownBy(() -> removeWorkers(host)).hasMessageContaining(getLocation(OUTPUT));
+    exportJob(jobId, OUTPUT);
+    drainWorker(host);
+    removeWorkers(host);
+  }
+
+  @Test
+  void onlyTheLastWorkerOfAMachineIsKeptForItsParts() throws IOException {
+    startHosts(2 * HOST_COUNT, HOST_COUNT, root);
+    exportJob(runJob(), OUTPUT);
+    int host = findPartHolder();
+
+    drainWorker(host);
+    removeWorkers(host);
+    drainWorker(host + HOST_COUNT);
+
+    assertThatThrownBy(() -> removeWorkers(host + HOST_COUNT))
+        .hasMessageContaining(getLocation(OUTPUT));
+    deleteOutput(OUTPUT);
+    removeWorkers(host + HOST_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResultOutlivesItsPartsOnEphemeralMachines(boolean isEphemeral) throws IOException {
+    startHosts(HOST_COUNT, HOST_COUNT, root);
+    cluster.listWorkers().forEach(worker -> worker.setEphemeral(isEphemeral));
+    restartOnly(0, 1, 2, 3);
+    String jobId = runJob();
+    exportJob(jobId, OUTPUT);
+
+    for (int index = 0; index <= RETAINED_RESULT_COUNT; index++) {
+      exportJob(runJob(), "later");
+    }
+
+    assertThat(hasResult(jobId)).isEqualTo(isEphemeral);
+    deleteOutput(OUTPUT);
+    runJob();
+    assertThat(hasResult(jobId)).isFalse();
+  }
+
+  private boolean hasResult(String jobId) {
+    return cluster.findLeader().getState().getJobs().getJob(jobId).hasLastRound();
+  }
+
+  private String runJob() {
+    return awaitEnd(submitJob(workload.createSpec())).getId();
+  }
+
+  private int findPartHolder() throws IOException {
+    String line = Files.readAllLines(getPath(0, OUTPUT + "/_GENERATION_PARTS")).getFirst();
+    return Integer.parseInt(line.replaceFirst(".*\thost-(\\d+)\t.*", "$1"));
+  }
+
+  private void drainWorker(int index) {
+    client.call(service -> service.drainWorker("worker-" + index));
+    simulator.runFor(Duration.ofSeconds(30));
+  }
+}
