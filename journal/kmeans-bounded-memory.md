@@ -27,3 +27,15 @@ A worker takes the estimate that it reports to admission, and gives the rest of 
 | Refuse backups unless two more tables fit | That would end backups at k = 65,536 on 4 GiB, where a tester's pause had passed. |
 
 The two merged tables of backups and the float32 index of coarse data are still outside the estimate. They use the room between the job memory and the heap's limit.
+
+## Cost
+
+`kmeans --local` on four cores of a loaded machine, in three alternating runs. The figures are user CPU seconds. Centroids and labels had the same bits.
+
+| Input | a15f75d7 | With these bounds |
+|---|--:|--:|
+| 600,000 x 128, k = 2,000, 30 rounds | 49.9, 52.8, 54.4 | 46.6, 54.0, 52.9 |
+| 100,000 x 768, k = 16,384, 8 rounds | 61.8, 66.7, 68.1 | 62.8, 68.6, 64.5 |
+
+A worker of `300m` and 8 threads beside two of `2g` ran out of memory on 45 million points at a15f75d7, and does not now (one run each).
+The tester had suspected the first grid. That is unchanged; the worker now steals nothing that does not fit, and caches no points.

@@ -1,0 +1,16 @@
+# A test at the least memory that admits a job
+
+Admission is only tested at its edge, on real processes: the simulator has no heap. `LeastMemoryTest` draws a job from a seed, finds that edge, and runs the job there twice, the second time with a killed worker.
+
+| Finding the edge | Why not |
+|---|---|
+| Compute it with admission's formula | The test would share the formula's mistakes. |
+| Bisect | About six cluster starts and imports a seed. |
+| **Start at the smallest worker, and grow by the ratio that each refusal states** | Chosen. It mostly takes two to four starts, and the last is the first run. |
+
+Seeds 0 to 11 ran on four cores of a loaded machine. No accepted job ran out of memory or gave a wrong answer in the last run of each.
+
+- Before the graph's admission counted each worker's share, a `wcc` job ran out of memory after the kill.
+- Seeds 4, 8 and 11 fail, because [a hub's import](bugs/import-hub-beside-other-tasks.md) is refused after an `OutOfMemoryError` instead of with its counts.
+- I first allowed small workers the documented excess of 55 MiB. They used 35 to 101 MiB more than their option, the most with 8 threads, so the test allows 128 below 560 MiB.
+  Their heap may take all but 48 MiB, which the JVM's own memory exceeds. At the default scale every seed has such workers; `-Dmemory.scale` for larger ones has not been run.
