@@ -127,7 +127,7 @@ public final class CatalogRules {
     if (!locations.isEmpty()) {
       throw new StaggerException(
           ErrorCode.CONFLICT,
-          "%s is drained, but has the only copy of parts of %d outputs on the workers, such as %s; export each again with 'stagger job result', or delete it with 'stagger output delete'. Otherwise copy those parts into the same directories of a machine that stays, and stop this machine's workers before you remove them"
+          "%s is not safe to stop, since it has the only copy of parts of %d outputs on the workers, such as %s; export each again with 'stagger job result', or delete it with 'stagger output delete'. Otherwise copy those parts into the same directories of a machine that stays, and stop this machine's workers before you remove them"
               .formatted(
                   host,
                   locations.size(),

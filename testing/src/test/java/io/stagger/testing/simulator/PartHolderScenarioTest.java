@@ -3,6 +3,7 @@ package io.stagger.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.transport.proto.InputSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,32 @@ class PartHolderScenarioTest extends OutputScenario {
     exportJob(jobId, OUTPUT);
     drainWorker(host);
     removeWorkers(host);
+  }
+
+  @Test
+  void anOutputStaysReadableIfItsPartsAreCopiedBeforeTheRemoval() throws IOException {
+    startHosts(HOST_COUNT, HOST_COUNT, root);
+    exportJob(runJob(), OUTPUT);
+    int host = findPartHolder();
+    drainWorker(host);
+
+    for (String line : Files.readAllLines(getPath(host, OUTPUT + "/_GENERATION_PARTS"))) {
+      if (line.contains("\thost-%d\t".formatted(host))) {
+        String part = OUTPUT + "/" + line.split("\t", 2)[0];
+        byte[] content = Files.readAllBytes(getPath(host, part));
+        Files.write(getPath((host + 1) % HOST_COUNT, part), content);
+      }
+    }
+    stopWorkers(host);
+    removeWorkers(host);
+
+    InputSpec.Builder input =
+        InputSpec.newBuilder()
+            .setLocation(getLocation(OUTPUT + "/ranks"))
+            .putOptions("ids", "string")
+            .putOptions("header", "false");
+    assertThat(awaitEnd(submitJob(workload.createSpec().setInput(input))).getFailure().getMessage())
+        .isEmpty();
   }
 
   @Test
