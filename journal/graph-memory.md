@@ -31,10 +31,28 @@ The manifest records each unit's vertices and heap. The import's placement is un
 | Require room for a lost domain of every job on a stored graph | Failed an existing test, and would refuse jobs on a cluster that has shrunk. A job must keep the room only if its dataset has it. |
 | Halve the threads again after each error | Not built. A job that resumes on larger workers would keep one thread. |
 
+## Measurements
+
+Three workers of 512 MiB on four cores of a loaded machine, with 100 million edges of a web graph. The table has the workers' CPU seconds in three alternating runs.
+The new build also has the other fixes of this release, so the import's difference is not attributed.
+
+| Work | a15f75d7 | After |
+|---|---|---|
+| Import | 28.1, 28.0, 26.0 | 29.4, 28.9, 30.3 |
+| First PageRank on the stored graph | 20.7, 21.2, 22.9 | 20.6, 24.2, 21.7 |
+| Second PageRank | 12.3, 11.1, 11.5 | 10.8, 13.5, 13.0 |
+| One command with import and export, in other clusters | 53.2, 55.6, 53.2 | 59.1, 57.3, 61.6 |
+
+That cluster still ranks 100 million edges with ids in crawl order, hashed ids and URLs, all verified: 66.7 million edges a GiB.
+
+Five jobs on workers of 256 MiB near the limit of admission completed without an `OutOfMemoryError`, four of them with one worker killed: vertex values with `--rounds`,
+ids of 120 bytes, random targets with `--rounds`, a damping of 0.98, and `wcc` on two workers. So did jobs with only tiny weights, and with 1.8 GB of ids. Their values were not checked.
+
 ## Limits
 
 - A graph of an earlier release has no counts for each unit, so its heap is taken to follow the block lengths.
 - The far rows of a unit are the import's estimate, scaled to the counted total.
 - A jar's program may keep any amount. One that is no `LargeGraphJob` also gets each partition on the heap while it opens.
 - Units move only within a group, so a takeover can exceed a worker although the cluster has room. The next attempt then spreads the units.
+- Relays are counted for the groups of the import, so a stored graph that later runs in groups lacks them in its estimate.
 - The files of transformed blocks are not part of the disk estimate.
