@@ -7,5 +7,10 @@
 - **Cost:** The client lists the input and reads one header if the centroids have two or more names.
 - **Test:** `JobArgumentsTest.theCentroidsOfAnOutputAreMatchedByName`.
 
-**What remains:** the match is by position for a stored dataset, for an input that the client cannot read, and for centroids that only the cluster has.
-A check in the cluster would cover these, but an input option with the names would change the identity of repeated jobs. It was not built.
+## The check in the cluster
+
+That left the match by position for a stored dataset, for an input that the client cannot read, and for centroids that only the cluster has. A second tester (model) added names that exceed the 4,096 characters or have a comma.
+The client now sends the earlier job's schema as a fingerprint, which is no part of a job's identity. The point manifest keeps its own schema, and the workers compare the two before acceptance. Names that do not fit are stated as digests of their set and order.
+The refusal comes after the import. `JobArgumentsTest.theClusterRefusesPermutedCentroidsForADataset` failed before, and `.theClusterRefusesPermutedCentroidsWhoseNamesTheStatusOmits` covers the digests.
+
+**What remains:** a dataset of an earlier release, or its output of more than 8 columns, has no names, so the permuted run equals the right one. The catalog omits the schema of a status above 8 KiB, and the Java client sends no schema by itself.

@@ -103,6 +103,18 @@ def test_centroids_are_refused_for_the_same_columns_in_another_order(client, tmp
     assert np.array_equal(labels.read_array("assignments"), first.read_array("assignments"))
 
 
+def test_hidden_output_has_the_status_from_after_its_export(client, points, tmp_path, monkeypatch):
+    job = client.run_job(stagger.define_kmeans(points, k=2), tmp_path / "first").job
+    statuses = [job.model_copy(update={"rounds": -1})]
+    get_status = client._get_known_job
+    monkeypatch.setattr(
+        client, "_get_known_job", lambda job_id: statuses.pop() if statuses else get_status(job_id)
+    )
+    monkeypatch.setattr(stagger.client, "_lacks_output", lambda _: True)
+
+    assert client.export_result(job.id, tmp_path / "second").job.rounds == job.rounds
+
+
 def test_arrays_of_an_output_on_the_workers_need_every_slice(cluster, client, points, tmp_path):
     expected = client.run_job(stagger.define_kmeans(points, k=3), tmp_path / "shared")
     options = ["--output", tmp_path / "sliced", "--output-on-workers", "--output-format=parquet"]

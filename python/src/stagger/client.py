@@ -16,7 +16,6 @@ from stagger.catalog import OutputCatalog
 from stagger.centroid_columns import (
     CENTROID_COLUMNS,
     compute_column_fingerprint,
-    has_permuted_centroids,
 )
 from stagger.connection import LOG, NOT_ACCEPTED_CODES, LeaderConnection
 from stagger.errors import JobFailedError, StaggerError
@@ -186,7 +185,6 @@ class Client:
         check_no_generation(output)
         job = self._get_known_job(job_id)
         _check_has_ranks(job.algorithm, top)
-        self._check_centroid_columns(job)
         return self._export_result(job, output, output_format, overwrite, top)
 
     def find_latest_output(self, parent: Location, *, before: str | None = None) -> Output | None:
@@ -458,7 +456,8 @@ class Client:
         with _guard_existing_job(job):
             self._run_export(f"{_get_job_path(job.id)}/exports", body)
             if not location.startswith(S3_SCHEME) and _lacks_output(location):
-                return WorkerOutput(location, job)
+                # A recomputation during the export can raise the error bound.
+                return WorkerOutput(location, self._get_known_job(job.id))
             output = Output(location)
         if output.job.id != job.id:
             message = f"job {output.job.id} has replaced the output of job {job.id} in {location}"
@@ -494,26 +493,7 @@ class Client:
         on_progress: ProgressCallback | None,
     ) -> JobStatus:
         """Wait for a job of the caller. A failure of the wait names that job's key."""
-        job = self._poll_job(
-            job,
-            lambda status: condition(status) or has_permuted_centroids(status),
-            on_progress,
-            _guard_existing_job,
-        )
-        self._check_centroid_columns(job)
-        return job
-
-    def _check_centroid_columns(self, job: JobStatus) -> None:
-        """Cancel `job` and raise if its result would be wrong."""
-        if not has_permuted_centroids(job):
-            return
-        with suppress(StaggerError):
-            self.cancel_job(job.id)
-        raise StaggerError(
-            "INVALID_INPUT",
-            f"the points of job {job.id} have the columns of its centroids in another order; pass "
-            "Input(columns=) in the order of 'schemas' in the centroids' job.json, and a new key",
-        )
+        return self._poll_job(job, condition, on_progress, _guard_existing_job)
 
     def _poll_job(
         self,

@@ -219,6 +219,38 @@ class JobArgumentsTest {
   }
 
   @Test
+  void theClusterRefusesPermutedCentroidsForADataset() throws IOException {
+    writeFile("ordered.csv", "clicks,dwell\n9.5,0.5\n0.5,9.5\n");
+    writeFile("permuted.csv", "dwell,clicks\n0.5,9.5\n9.5,0.5\n");
+    runOnCluster("kmeans --k 2 --input @ordered.csv --output @model").requireSuccess();
+    runOnCluster("dataset import points ordered --input @ordered.csv").requireSuccess();
+    runOnCluster("dataset import points permuted --input @permuted.csv").requireSuccess();
+
+    runOnCluster("assign --centroids @model --dataset ordered --output @same").requireSuccess();
+    runOnCluster("assign --centroids @model --dataset permuted --output @other")
+        .requireError(2, "in another order");
+    runOnCluster("kmeans --k 2 --init @model --dataset permuted --output @other")
+        .requireError(2, "in another order");
+    runOnCluster(
+            "assign --centroids @model --file-option centroids.columns=2,1 --dataset permuted --output @other")
+        .requireSuccess();
+
+    assertThat(directory.resolve("other/assignments.npy"))
+        .hasSameBinaryContentAs(directory.resolve("model/assignments.npy"));
+  }
+
+  @Test
+  void theClusterRefusesPermutedCentroidsWhoseNamesTheStatusOmits() throws IOException {
+    writeFile("commas.csv", "\"size, x\",\"size, y\"\n9.5,0.5\n0.5,9.5\n");
+    writeFile("swapped.csv", "\"size, y\",\"size, x\"\n0.5,9.5\n9.5,0.5\n");
+    runOnCluster("kmeans --k 2 --input @commas.csv --output @sizes").requireSuccess();
+
+    runOnCluster("assign --centroids @sizes --input @commas.csv --output @equal").requireSuccess();
+    runOnCluster("assign --centroids @sizes --input @swapped.csv --output @unequal")
+        .requireError(2, "in another order");
+  }
+
+  @Test
   void aRetriedDeletionKeepsALaterDatasetOfThatName() throws IOException {
     JobInput edges = JobInput.of(directory.resolve("edges.csv").toString());
     Runnable importDataset =

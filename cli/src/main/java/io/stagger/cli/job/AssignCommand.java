@@ -3,10 +3,12 @@ package io.stagger.cli.job;
 import io.stagger.api.StaggerException;
 import io.stagger.client.JobRequest;
 import io.stagger.client.model.InputKind;
+import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.point.PointMatrix;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,18 +44,22 @@ public final class AssignCommand extends AlgorithmCommand {
       }
       InitialCentroids.checkSurvivesOutput(centroidLocation, output);
     }
+    List<InputFile> files = CentroidFiles.listCurrentFiles(centroidLocation, catalogSource.get());
     PointMatrix centroids =
-        InitialCentroids.readFiles(
-            "centroids",
-            CentroidFiles.listCurrentFiles(centroidLocation, catalogSource.get()),
-            input,
-            inputOptions,
-            sideOptions);
+        InitialCentroids.readFiles("centroids", files, input, inputOptions, sideOptions);
     JobRequest request =
         JobRequest.forAlgorithm("assign", InputKind.POINTS)
             .putParameter("k", centroids.rowCount())
             .putAttachment("centroids", InitialCentroids.encodeAttachment(centroids));
     labelOptions.putParameters(request);
+    InitialCentroids.putColumnFingerprint(
+        request,
+        centroidLocation,
+        files,
+        input,
+        inputOptions,
+        sideOptions.getOptions("centroids"),
+        catalogSource.get());
     return request.putAttachmentSource(
         "centroids",
         JobFile.findJob(centroidLocation).isPresent()

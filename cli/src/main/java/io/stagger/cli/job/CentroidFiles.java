@@ -23,7 +23,7 @@ final class CentroidFiles {
   /** The arrays that the catalog keeps with the record of a k-means output. */
   private static final List<String> RECORDED_ARRAYS = List.of(CENTROIDS, "initial-centroids");
 
-  private static final String DOWNLOAD_SUFFIX = " (from the cluster).npy";
+  static final String DOWNLOAD_SUFFIX = " (from the cluster).npy";
 
   private CentroidFiles() {}
 

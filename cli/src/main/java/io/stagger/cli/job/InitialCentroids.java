@@ -1,7 +1,10 @@
 package io.stagger.cli.job;
 
 import io.stagger.api.StaggerException;
+import io.stagger.client.JobRequest;
+import io.stagger.client.OutputCatalog;
 import io.stagger.client.model.JobStatus;
+import io.stagger.client.model.OutputRecord;
 import io.stagger.formats.Column;
 import io.stagger.formats.ColumnNames;
 import io.stagger.formats.ColumnSelection;
@@ -107,12 +110,7 @@ public final class InitialCentroids {
    */
   private static List<Integer> matchRecordedNames(
       FileHead head, String input, Map<String, String> inputOptions) {
-    Matcher array = OUTPUT_ARRAY.matcher(head.fileName());
-    List<String> recorded =
-        (array.matches() ? JobFile.findJob(array.group(1)) : Optional.<JobStatus>empty())
-            .map(job -> job.getStringMap("schemas").get("input"))
-            .map(CoordinateNames::parseNames)
-            .orElse(List.of());
+    List<String> recorded = CoordinateNames.parseNames(getSchema(findLocalJob(head.fileName())));
     if (recorded.size() < 2) {
       return List.of();
     }
@@ -123,6 +121,43 @@ public final class InitialCentroids {
     return !order.equals(identity) && order.stream().sorted().toList().equals(identity)
         ? order
         : List.of();
+  }
+
+  /**
+   * Lets the cluster refuse an output's centroids that {@link #readFiles} could not put in the
+   * order of the points, because this machine lacks the names of either.
+   */
+  static void putColumnFingerprint(
+      JobRequest request,
+      String location,
+      List<InputFile> files,
+      @Nullable String input,
+      Map<String, String> inputOptions,
+      Map<String, String> centroidOptions,
+      OutputCatalog catalog) {
+    String fileName = files.getFirst().name();
+    boolean isDownload = fileName.endsWith(CentroidFiles.DOWNLOAD_SUFFIX);
+    String schema =
+        getSchema(
+            isDownload
+                ? catalog.findEnclosingRecord(location, false).map(OutputRecord::job)
+                : findLocalJob(fileName));
+    if (CoordinateNames.hasNames(schema)
+        && !centroidOptions.containsKey("columns")
+        && (isDownload
+            || CoordinateNames.parseNames(schema).isEmpty()
+            || resolveVisibleSchema(input, inputOptions).head().isEmpty())) {
+      request.putFingerprint(CoordinateNames.CENTROID_FINGERPRINT, schema);
+    }
+  }
+
+  private static Optional<JobStatus> findLocalJob(String arrayName) {
+    Matcher array = OUTPUT_ARRAY.matcher(arrayName);
+    return array.matches() ? JobFile.findJob(array.group(1)) : Optional.empty();
+  }
+
+  private static String getSchema(Optional<JobStatus> source) {
+    return source.map(job -> job.getStringMap("schemas").get("input")).orElse("");
   }
 
   /** Returns an empty schema if this machine does not see {@code input}. */

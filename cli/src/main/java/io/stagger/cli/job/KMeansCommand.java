@@ -103,6 +103,14 @@ public final class KMeansCommand extends AlgorithmCommand {
             "%s has %d rows, but --k is %d".formatted(init, centroids.rowCount(), clusterCount));
       }
       request.putAttachment("init", InitialCentroids.encodeAttachment(centroids));
+      InitialCentroids.putColumnFingerprint(
+          request,
+          init,
+          files,
+          input,
+          inputOptions,
+          sideOptions.getOptions("init"),
+          getWarmStartCatalog());
       CentroidFiles.findInitSource(init, files)
           .ifPresent(source -> request.putAttachmentSource("init", source));
     }

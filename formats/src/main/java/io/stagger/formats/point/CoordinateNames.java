@@ -1,14 +1,31 @@
 package io.stagger.formats.point;
 
+import io.stagger.api.StaggerException;
 import io.stagger.formats.FileHead;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The names of the coordinates in the description of a schema, which {@code job.json} keeps. */
 public final class CoordinateNames {
+  /**
+   * The key of the fingerprint that has the schema of the job that computed a job's centroids. An
+   * input option would change the identity of repeated jobs.
+   */
+  public static final String CENTROID_FINGERPRINT = "centroidColumns";
+
   private static final String PREFIX = "coordinates = columns ";
   private static final int MAX_LENGTH = 4096;
+
+  /** Precedes the digests that stand for names which are too long, or have a comma. */
+  private static final String DIGEST_PREFIX = "digests: ";
+
+  private static final int DIGEST_LENGTH = 36;
 
   /** Group 1 has names or positions, and group 2 the names of those positions. */
   private static final Pattern DESCRIPTION =
@@ -23,11 +40,14 @@ public final class CoordinateNames {
     }
     List<String> names = coordinates.stream().map(head.listNames()::get).toList();
     String text = String.join(",", names);
-    boolean addsNames =
-        !text.equals(selection)
-            && text.length() <= MAX_LENGTH
+    if (text.equals(selection)) {
+      return PREFIX + selection;
+    }
+    boolean hasPlainNames =
+        text.length() <= MAX_LENGTH
             && names.stream().allMatch(name -> name.matches("[^,\\p{Cc}]+"));
-    return PREFIX + selection + (addsNames ? " (" + text + ")" : "");
+    return "%s%s (%s)"
+        .formatted(PREFIX, selection, hasPlainNames ? text : DIGEST_PREFIX + computeDigests(names));
   }
 
   /** Returns the names that {@code description} states, or an empty list. */
@@ -37,9 +57,50 @@ public final class CoordinateNames {
       return List.of();
     }
     if (matcher.group(2) != null) {
-      return List.of(matcher.group(2).split(","));
+      return matcher.group(2).startsWith(DIGEST_PREFIX)
+          ? List.of()
+          : List.of(matcher.group(2).split(","));
     }
     List<String> names = List.of(matcher.group(1).split(","));
     return names.stream().anyMatch(name -> name.matches("\\d.*")) ? List.of() : names;
+  }
+
+  /** Returns whether {@code description} states names, or their digests. */
+  public static boolean hasNames(String description) {
+    return findDigests(description).isPresent();
+  }
+
+  /** Throws if the two descriptions have the same names in different orders. */
+  public static void checkCentroidOrder(String centroidDescription, String pointDescription) {
+    String expected = findDigests(centroidDescription).orElse("");
+    String actual = findDigests(pointDescription).orElse("");
+    if (!actual.equals(expected) && actual.regionMatches(0, expected, 0, DIGEST_LENGTH)) {
+      throw StaggerException.invalidInput(
+          "the points have the columns of the centroids in another order; select the points' columns in the order of the centroids' input, or the centroids' columns by their positions");
+    }
+  }
+
+  private static Optional<String> findDigests(String description) {
+    Matcher matcher = DESCRIPTION.matcher(description);
+    if (matcher.matches()
+        && matcher.group(2) != null
+        && matcher.group(2).startsWith(DIGEST_PREFIX)) {
+      return Optional.of(matcher.group(2).substring(DIGEST_PREFIX.length()));
+    }
+    List<String> names = parseNames(description);
+    return names.size() < 2 ? Optional.empty() : Optional.of(computeDigests(names));
+  }
+
+  /**
+   * Returns those of the set and of the order. Letter case counts only where it tells names apart.
+   */
+  private static String computeDigests(List<String> names) {
+    List<String> lowerNames = names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+    List<String> keys = Set.copyOf(lowerNames).size() == names.size() ? lowerNames : names;
+    return computeDigest(keys.stream().sorted().toList()) + " " + computeDigest(keys);
+  }
+
+  private static UUID computeDigest(List<String> names) {
+    return UUID.nameUUIDFromBytes(String.join("\0", names).getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -5,6 +5,8 @@ import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.api.exact.ExactRoundAlgorithm;
 import io.stagger.api.exact.ExactRoundJob;
+import io.stagger.formats.point.CoordinateNames;
+import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.exact.state.WholeModelJob;
 import io.stagger.worker.pointimport.PointLayout;
@@ -34,6 +36,10 @@ public final class ExactRoundStage extends RuntimeStage {
       context.restartStage("an earlier release started this attempt");
       return;
     }
+    StageAssignment assignment = context.getAssignment();
+    CoordinateNames.checkCentroidOrder(
+        assignment.getSpec().getFingerprintsOrDefault(CoordinateNames.CENTROID_FINGERPRINT, ""),
+        assignment.getSource().getSummary().getSchemasOrDefault("input", ""));
     ExactRoundAlgorithm algorithm = (ExactRoundAlgorithm) context.getAlgorithm();
     JobParameters parameters = context.getParameters();
     WorkerInfo worker = topology.getWorker(topology.getLocalWorker());

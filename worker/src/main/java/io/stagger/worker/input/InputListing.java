@@ -220,7 +220,7 @@ public final class InputListing {
   }
 
   /** Returns the schema of each input in words, by the input's name. */
-  Map<String, String> describeSchemas() {
+  public Map<String, String> describeSchemas() {
     return formats.stream()
         .collect(Collectors.toMap(InputFormat::name, format -> format.getSchema().description()));
   }

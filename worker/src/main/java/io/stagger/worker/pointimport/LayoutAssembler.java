@@ -88,6 +88,7 @@ record LayoutAssembler(String location, InputListing listing) {
             .toBuilder();
     long idBytes = ordered.stream().mapToLong(ImportedPartition::getEncodedIdBytes).sum();
     manifest.getSummaryBuilder().putMetrics("encodedIdBytes", (double) idBytes);
+    manifest.getSummaryBuilder().putAllSchemas(listing.describeSchemas());
     if (options.maxBadRowCount() > 0) {
       manifest.getSummaryBuilder().putMetrics("badRowCount", (double) badRowCount);
     }

@@ -357,7 +357,7 @@ class StaleOutputsTest {
   @Test
   void keepsAnOutputWhoseParentWasMovedBackAfterAMissedDeletion() throws IOException {
     Path archive = Files.move(directory.resolve("data"), directory.resolve("archive"));
-    markFirstRecordDeleted(advanceFileClock());
+    markFirstRecordDeleted(Long.MAX_VALUE);
     Files.move(archive, directory.resolve("data"));
 
     restartWorker();
