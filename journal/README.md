@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. It describes its own time, so an entry may be about a design that was later replaced.
-[bugs/](bugs) has a report for each fixed bug.
+[bugs/](bugs) has a report for each bug.
 
 ## Fixed-point jobs
 
@@ -23,6 +23,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What a PageRank round computes](pagerank-sweeps.md)
 - [A unit's tasks, and what they send](unit-sweeps.md)
 - [The cost of a unit's data path](unit-data-path.md)
+- [The memory of a graph's iteration](graph-memory.md)
 
 ## Graph import
 
@@ -67,6 +68,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Losing a worker before the points are durable](point-recovery.md)
 - [Replicating points between one-core machines](point-replication.md)
 - [Points that exceed memory](point-streaming.md)
+- [k-means in bounded memory](kmeans-bounded-memory.md)
 
 ## Membership, coordinators and storage
 
@@ -99,6 +101,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Authenticating and encrypting node links](transport-security.md)
 - [Sockets beside the protocol thread](io-threads.md)
 - [Resident memory of workers](worker-memory.md)
+- [A recomputation never leaves a job worse off than waiting would](recomputation-invariant.md)
 
 ## Inputs and outputs
 
@@ -131,6 +134,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [Parsing and writing text](text-parsing.md)
 - [Selecting the highest ranks during the export](top-rows.md)
 - [Overlapping spans in traces](trace-export.md)
+- [Wrong runs that no rule can refuse](equal-runs.md)
+- [A checksum of the rows that an import reads](input-checksum.md)
+- [No publication is safe on an S3 server that ignores conditions](s3-without-conditional-writes.md)
 
 ## Clients and start-up
 
@@ -142,6 +148,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The Python client, and plain HTTP](python-client.md)
 - [The identity of a run's jobs](run-identity.md)
 - [The first night of new JVMs](warm-up.md)
+- [Tables in memory](python-tables.md)
 
 ## Benchmarks, tests and reviews
 
@@ -172,3 +179,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [Archives of each release's machines](stored-machine-fixtures.md)
 - [Why stragglers do not triple a barrier run](straggler-injection.md)
 - [Which mechanism absorbs stragglers](straggler-mechanisms.md)
+- [A test at the least memory that admits a job](least-memory-test.md)

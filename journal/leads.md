@@ -35,7 +35,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A custom job's metric replaces a field of `job.json` | Fixed: [metric-replaces-job-field](bugs/metric-replaces-job-field.md) |
 | A reused Java `JobRequest` reuses its default key | Fixed: [reused-request-returns-old-job](bugs/reused-request-returns-old-job.md) |
 | A repeated `run_job` ignores another `output_format` | Fixed: [run-job-ignores-format](bugs/run-job-ignores-format.md) |
-| `--overwrite` deletes an `--init` file in the output | Fixed, but for a later `job result`: [overwrite-deleted-attachment](bugs/overwrite-deleted-attachment.md) |
+| `--overwrite` deletes an `--init` file in the output | Fixed: [later-export-deletes-attachment](bugs/later-export-deletes-attachment.md) |
 | An S3 side input is not protected from `--overwrite` | Fixed: [overwrite-deleted-input](bugs/overwrite-deleted-input.md) |
 | A warm start from an empty directory fails over HTTP and in Python | True, and promised only of the command line. The job fails before acceptance, and names the directory. |
 | A dataset or algorithm name has no length limit | Fixed: [submission-fields-unchecked](bugs/submission-fields-unchecked.md) |
@@ -50,7 +50,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | If the submission's listing failed with `INVALID_INPUT` or `DATA_LOST` but the job succeeded, a repeated `run_job` with a shard holder down raises a false `CONFLICT` | Fixed by reading, if each other host has a shard of its own: [python-late-input-misses-deleted-shard](bugs/python-late-input-misses-deleted-shard.md) |
 | After an election with most of its hosts down and two failure domains up, an overdue job can end `COMPLETE`. Elections less than 2 minutes apart each restart its age. | Untried: [clock-step-expires-deadline](bugs/clock-step-expires-deadline.md) |
 | A repeated `run` with an unfinished job nests `retryLookupRequest` in `retryThroughRefusal`, so an outage during its listing is retried for 10 minutes instead of 5 | Untried |
-| A metadata restore to a backup from during an uploaded job's import finds the uploads deleted once that import has committed (4a49ee9a) | Untried |
+| A metadata restore to a backup from during an uploaded job's import finds the uploads deleted once that import has committed (4a49ee9a) | No loss: [restore-during-upload-import](bugs/restore-during-upload-import.md) |
 | The tester of the client fixes only read d3ab077e, e0f4493d and ceac0297, and ran nothing with skewed clocks or a table with quoted ids | Untried |
 
 ## Input
@@ -105,7 +105,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Backups of a large k-means model exhaust a heap | Fixed: [table-for-each-backup](bugs/table-for-each-backup.md) |
 | Outdated holders disable stealing for k-means | Fixed: [no-takeover-after-restart](bugs/no-takeover-after-restart.md) |
 | Streamed, taken-over and decoded blocks, and jars, are read from unverified mappings | Fixed: [damaged-mapping-changes-result](bugs/damaged-mapping-changes-result.md) |
-| A streamed partition whose local write failed is read into memory from a peer | Untried |
+| A streamed partition whose local write failed is read into memory from a peer | Fixed: [full-disk-streamed-points](bugs/full-disk-streamed-points.md) |
 | A substitute relay's hop fails, or a group without a usable worker falls back to the root | Untried |
 | Thresholds at 32 and 256 workers, models near 2^24 values, and the out-degree limit | Untried |
 | A personalized PageRank with a sparse warm start loses all rank when a worker dies in the first step | Fixed: [sparse-warm-start-loses-all-rank](bugs/sparse-warm-start-loses-all-rank.md) |
@@ -159,7 +159,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Python raises `UNAVAILABLE` for an absent output whose record has no `job.json`: one from an earlier release, or above 8 KiB | Fixed: [python-output-catalog](python-output-catalog.md) |
 | Output lookups with machines that are added, removed, renamed or replaced, and under upgrades, pauses, network cuts or load | Not run by the tester of lookups |
 | A machine whose disk was read-only when an export completed without it keeps its stale output and hidden staging directories until the next export | Fixed if it had published that export: [failing-host-cannot-revert](bugs/failing-host-cannot-revert.md). Otherwise untried since it was seen. No wrong read followed. |
-| An export that completes without a failing machine can put the whole result on one machine, and the client gets no warning | Untried since it was seen |
+| An export that completes without a failing machine can put the whole result on one machine, and the client gets no warning | True, and no loss by itself: [drain-ignores-output-parts](bugs/drain-ignores-output-parts.md) |
 | `OutputParts.isTableRenamed` takes any empty directory for the renamed table if any host, not only this one, wrote no part | Fixed: [shards-need-evidence](shards-need-evidence.md) |
 | Publication with metadata restores, a full disk, a shared file system, or Parquet and k-means outputs under faults, and `ExportTimes.orderAfterReplaced` | Not run by the tester of publication |
 | An export fails just before a killed publisher is declared down, while another host is read-only. The dead machine alone has the highest generation, although two others could complete it: `hasUnconfirmedAttempt` ignores the running attempt. Seen in 1 of 21 rounds. | Fixed: [record-before-rename](record-before-rename.md) |
@@ -220,7 +220,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Clients with an old `client.json` find no leader while a moved coordinator leads | Untried. The manual says to distribute the change. |
 | An import may erase the record of a replaced machine's lost shards, if that machine still runs undrained | Fixed: [old-worker-hides-lost-shards](bugs/old-worker-hides-lost-shards.md) |
 | `CopyPlanner` tracks free space for each worker, also where workers share a disk, so a plan may overfill a small machine | Untried; two workers on a disk showed nothing |
-| An upload evicts no surplus copies | Untried |
+| An upload evicts no surplus copies | Reproduced, and a known issue |
 | On one host, a restore does not wait for workers that were added after the backup | Fixed: [declared-restore](declared-restore.md) |
 | After two replacements of one coordinator, a peer with an old log may compare it with the first replacement, if that still runs | Fixed: [one-process-for-each-coordinator](one-process-for-each-coordinator.md) |
 | A supervisor cannot restart workers if only `vector.jar` is deleted | Untried |
@@ -260,7 +260,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `OutputLookupStage.describeCopy` ignores read errors, so a night that no running holder can read may be skipped | Fixed: [catalog-readers](catalog-readers.md) |
 | After a restore, workers that missed the lost history may run a queued job before another reports the rollback | Fixed: [declared-restore](declared-restore.md) |
 | An export on the workers omits one end of a healed link, so an output there without a generation may survive `--overwrite` | Fixed: [record-before-rename](record-before-rename.md) |
-| Streamed k-means with one full disk stalls for 20 s on `OutOfMemoryError`, until the worker restarts | Untried since it was seen |
+| Streamed k-means with one full disk stalls for 20 s on `OutOfMemoryError`, until the worker restarts | Fixed: [full-disk-streamed-points](bugs/full-disk-streamed-points.md) |
 | An upload that is paused beyond its lease exits with 2 instead of 3 | Untried since it was seen |
 | A corrupt gzip part with an intact trailer fails a PageRank warm start, while a corrupt bzip2 part is skipped | Untried since it was seen |
 | `cluster drain A B` cannot be repeated after A's removal | Untried since it was seen |
@@ -274,11 +274,11 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A restore loses an `output delete` if no worker that applied it still has its data directory | Reproduced; no fix exists, since two runs leave equal disks: [declared-restore](declared-restore.md) |
 | An export without `--overwrite`, before every host has reported after a restore, can replace an output that the backup lacks | Fixed: [declared-restore](declared-restore.md) |
 | On a machine whose clock is behind, a returning worker misses a move or an edit within that offset after a deletion | Fixed: [background-deletion](background-deletion.md) |
-| A backup between an export's two checkpoints, and a stop between its renames, can leave an incomplete output, which jobs refuse | Untried; from reading |
-| Two clones of a coordinator can form two majorities if the others have different addresses for that id | Untried; from reading |
+| A backup between an export's two checkpoints, and a stop between its renames, can leave an incomplete output, which jobs refuse | Fixed: [restore-discards-prepared-parts](bugs/restore-discards-prepared-parts.md) |
+| Two clones of a coordinator can form two majorities if the others have different addresses for that id | Fixed: [two-clones-form-two-majorities](bugs/two-clones-form-two-majorities.md) |
 | A restart during a second replacement of a coordinator at a new address blocks elections until its directory is emptied | Untried; from reading |
-| `job result --round latest --output-on-workers` ignores `--round` | Seen; no fix tried |
-| Python's `find_latest_output` returns a recorded PageRank night whose directories were removed, and the job fails | Seen; no fix tried |
+| `job result --round latest --output-on-workers` ignores `--round` | Fixed: the command names the conflict. |
+| Python's `find_latest_output` returns a recorded PageRank night whose directories were removed, and the job fails | Fixed: [python-finds-removed-ranks](bugs/python-finds-removed-ranks.md) |
 | `--init OUT` during an overwrite of `OUT` can exit with 2 instead of repeating the lookup | Seen; no fix tried |
 | A worker with `--worker-memory 3g` had 3,350 MiB resident during k-means | Fixed for workers of 560 MiB or more: [worker-memory](worker-memory.md) |
 | Generated web graphs need 24 to 26 rounds, and cnr-2000 needs 30. Generated hosts have at most 50,000 pages. | Seen: [lifted-graph](lifted-graph.md) |

@@ -43,7 +43,7 @@ class LeastMemoryTest {
   /** The part of a worker that is not proportional to its job memory. */
   private static final int RESERVED_MIB = 48;
 
-  /** docs/known-issues.md states that the JVM's own memory may exceed a smaller worker's limit. */
+  /** The README states that the JVM's own memory may exceed a smaller worker's limit. */
   private static final int MIN_BOUNDED_WORKER_MIB = 560;
 
   private static final int SMALL_WORKER_EXCESS_MIB = 128;
