@@ -27,11 +27,19 @@ def open_table(data: Any, description: str) -> Any:
             return data
         if _is_polars(data) and is_table(data):
             return data.lazy().collect().to_arrow()
-        if isinstance(data, dict | pa.RecordBatch):
+        if isinstance(data, dict):
+            return pa.table(
+                {name: convert_column(data[name], f"the column {name!r}") for name in data}
+            )
+        if isinstance(data, pa.RecordBatch):
             return pa.table(data)
         if hasattr(data, "__arrow_c_stream__") and not isinstance(data, pd.Series):
             return pa.table(data)
-        return pd.DataFrame(data if isinstance(data, np.ndarray) else list(data))
+        if isinstance(data, np.ndarray) and not np.ma.is_masked(data):
+            return pd.DataFrame(data)
+        # pandas would convert integers beside a missing value or a float to floats.
+        rows = data.tolist() if isinstance(data, np.ndarray) else list(data)
+        return pd.DataFrame(rows, dtype=object)
 
 
 def list_labels(table: Any) -> list[Any]:
@@ -59,7 +67,7 @@ def select_columns(table: Any, labels: Sequence[Any], description: str) -> list[
     ):
         columns[label].append(column)
     for label in list_index_labels(table):
-        columns[label].append(table.index.get_level_values(label))
+        columns[label].append(_get_index_level(table.index, label))
     for label in labels:
         if len(columns.get(label, ())) != 1:
             raise StaggerError(
@@ -94,13 +102,9 @@ def convert_column(values: Iterable[Any], description: str) -> Any:
     column: Any = values
     with translate_conversion_errors(f"{description} has mixed types or an unsupported one"):
         if not isinstance(values, pa.Array | pa.ChunkedArray):
-            if not isinstance(values, pd.Series | pd.Index | np.ndarray):
-                values = list(values)
-            try:
-                column = pa.array(values)
-            except OverflowError:
-                # Arrow infers int64 for every Python integer.
-                column = pa.array(values, pa.uint64())
+            is_array = isinstance(values, pd.Series | pd.Index | np.ndarray)
+            is_typed = is_array and column.dtype != object
+            column = pa.array(values) if is_typed else _convert_objects(list(values))
         if isinstance(column, pa.Array):
             column = pa.chunked_array([column])
         # Few compute functions accept views.
@@ -147,6 +151,39 @@ def translate_conversion_errors(problem: str) -> Iterator[None]:
         if isinstance(error, MemoryError):
             raise
         raise StaggerError("INVALID_INPUT", f"{problem}: {error}") from None
+
+
+def _get_index_level(index: Any, label: Any) -> Any:
+    if isinstance(index, pd.MultiIndex):
+        position = index.names.index(label)
+        if -1 in index.codes[position]:
+            # `get_level_values` converts integers beside a missing value to floats.
+            return pd.Series(
+                pd.Categorical.from_codes(index.codes[position], index.levels[position])
+            )
+    return index.get_level_values(label)
+
+
+def _convert_objects(values: list[Any]) -> Any:
+    """Raise ValueError if the type that Arrow infers changes one of `values`."""
+    try:
+        array = pa.array(values, from_pandas=True)
+    except OverflowError:
+        # Arrow infers int64 for every Python integer.
+        array = pa.array(values, pa.uint64(), from_pandas=True)
+    if pa.types.is_timestamp(array.type) or pa.types.is_duration(array.type):
+        # Arrow infers microseconds for every object, and no time zone if the first has none.
+        index = pd.Index([None if value is pd.NA else value for value in values])
+        if index.dtype != object:
+            return pa.array(index)
+    elif pa.types.is_nested(array.type) or len(set(map(type, values)) - {type(None)}) == 1:
+        return array
+    for value, converted in zip(values, array.to_pylist(), strict=True):
+        # NumPy would compare an integer with a float as two floats.
+        expected = value.item() if isinstance(value, np.number) else value
+        if converted is not None and converted != expected:
+            raise ValueError(f"{value!r} would become {converted!r}")
+    return array
 
 
 def _is_polars(table: Any) -> bool:

@@ -121,7 +121,12 @@ class IdCodec:
         if pa.types.is_floating(hashed_type):
             hashed_type = pa.float64()
         with translate_conversion_errors("the ids have different types"):
-            return decode_dictionary(column).cast(hashed_type)
+            column = decode_dictionary(column)
+            ids = column.cast(hashed_type)
+            # Arrow checks the casts of integers to floats, but not those of decimals.
+            if pa.types.is_decimal(column.type) and not ids.cast(column.type).equals(column):
+                raise ValueError(f"{hashed_type} would round ids of the type {column.type}")
+            return ids
 
     def _list_distinct_ids(self, columns: Sequence[Any]) -> Any:
         """Omits missing ids, so that they stay missing and the engine reports their rows."""
