@@ -8,3 +8,6 @@
 - **Test:** `WorkerMemoryTest.cachedPointsAreReleasedBeforeTheModelNeedsTheirMemory`.
 
 The first version left the points all of the job memory beyond the model and the state, and reached 1,101 MiB. I had believed that a worker needs half of the model's estimate. With two workers the live heap was all of it.
+
+The second version peaked at 1,032 MiB in one run and at 1,143 in another. From reading, an import that starts to stream late has queued writes, for which the trimming did not wait, so mappers retained those blocks.
+It now waits for them too, until none has ended for 5 s (`WorkerMemoryTest.mapsWaitForTheQueuedWritesOfAStreamingImport`). That this caused the 1,143 MiB is not confirmed.

@@ -22,11 +22,16 @@ final class PointMemory {
 
   private static final Duration WRITE_POLL_INTERVAL = Duration.ofMillis(10);
 
+  /** A streaming import queues its writes, but a block whose local write failed never arrives. */
+  private static final Duration LOCAL_COPY_TIMEOUT = Duration.ofSeconds(5);
+
   private final StageContext context;
   private final PointLayout points;
   private final long modelBytes;
   private final long availableBytes;
   private boolean hasEvictedBlocks;
+  private long lastCachedBytes;
+  private long progressNanos;
 
   PointMemory(StageContext context, PointLayout points, long memoryBytes, long modelBytes) {
     this.context = context;
@@ -52,6 +57,11 @@ final class PointMemory {
         hasRunOutOfMemory ? 0 : Math.max(0, availableBytes - stateBytes - garbageBytes);
     long cachedBytes =
         IntStream.range(0, points.getPartitionCount()).mapToLong(this::getCachedBytes).sum();
+    long nowNanos = context.getEventLoop().nanoTime();
+    if (cachedBytes != lastCachedBytes) {
+      lastCachedBytes = cachedBytes;
+      progressNanos = nowNanos;
+    }
     boolean isWriting = false;
     for (int partition = 0;
         partition < points.getPartitionCount() && cachedBytes > maxCachedBytes;
@@ -64,6 +74,8 @@ final class PointMemory {
         context.getJobCache().remove(id);
         cachedBytes -= byteCount;
         hasEvictedBlocks = true;
+      } else if (byteCount > 0) {
+        isWriting |= nowNanos - progressNanos < LOCAL_COPY_TIMEOUT.toNanos();
       }
     }
     if (isWriting && cachedBytes > maxCachedBytes) {

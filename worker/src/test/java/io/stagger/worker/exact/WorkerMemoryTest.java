@@ -92,7 +92,42 @@ class WorkerMemoryTest {
     assertThat(stolenCount > 4).isEqualTo(!isTight);
   }
 
+  /** A streaming import drops a block from the cache once it is written, which may fail. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void mapsWaitForTheQueuedWritesOfAStreamingImport(int writeSeconds) {
+    ExactScenario scenario = createScenario(true, 3);
+    scenario.contextObserver =
+        context -> {
+          PointLayout points = PointLayout.of(context.getAssignment().getSource());
+          for (int partition = 0; partition < points.getPartitionCount(); partition++) {
+            BlockRef block = points.getBlock(partition);
+            if (!context.getBlocks().isLocal(block.getId())) {
+              context
+                  .getJobCache()
+                  .put(block.getId(), BlockContent.ofMemory(scenario.harness.readBlock(block)));
+              context
+                  .getEventLoop()
+                  .schedule(
+                      Duration.ofSeconds(writeSeconds),
+                      () -> context.getJobCache().remove(block.getId()));
+            }
+          }
+        };
+
+    scenario.startAttempt();
+    scenario.harness.runUntil(() -> scenario.taskCounts.containsKey("map"));
+
+    assertThat(Duration.ofNanos(scenario.harness.getSimulator().nanoTime()).toSeconds())
+        .isEqualTo(Math.min(writeSeconds, 5));
+    scenario.finishAndVerify();
+  }
+
   private static ExactScenario createScenario(boolean isTight) {
+    return createScenario(isTight, 2);
+  }
+
+  private static ExactScenario createScenario(boolean isTight, int workerCount) {
     HashChainJob job =
         new HashChainJob(12, true) {
           @Override
@@ -100,7 +135,9 @@ class WorkerMemoryTest {
             return isTight ? MEMORY_BYTES - TIGHT_BYTES : 0;
           }
         };
-    var scenario = new ExactScenario(new StageHarness(1, 2, 1, 1, MEMORY_BYTES), 2, 16, job);
+    var scenario =
+        new ExactScenario(
+            new StageHarness(1, workerCount, 1, 1, MEMORY_BYTES), workerCount, 16, job);
     scenario.spec.putTuning("slices-per-thread", "16");
     return scenario;
   }
