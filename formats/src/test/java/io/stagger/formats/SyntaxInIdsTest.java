@@ -59,6 +59,8 @@ class SyntaxInIdsTest {
         "Mercury_(planet)@\tMars_(god)",
         "main@()\tvalueOf(int)",
         "10.0.0.@:80\t10.0.0.7:443",
+        "10.0.0.@\t10.0.1.7:443",
+        "ls@(1)\tHeat_(1995)",
         "@\tmovie:7",
         "@\tHeat (1995)"
       })
@@ -116,11 +118,30 @@ class SyntaxInIdsTest {
     String text = "src,dst\n" + types + "\nash,elm\nelm,fir\n";
 
     for (Map<String, String> options :
-        List.of(Map.<String, String>of(), Map.of("ids", "string", "max-bad-rows", "1"))) {
+        List.of(Map.<String, String>of(), Map.of("header", "true", "max-bad-rows", "1"))) {
       assertThatThrownBy(() -> readEdges("input", text, options))
-          .hasMessageContaining("looks like a header too");
+          .hasMessageContainingAll("looks like a header too", "--ids string");
     }
+    assertThat(readEdges("input", text, Map.of("ids", "string"))).hasSize(3);
     assertThat(readEdges("input", "# " + text, Map.of("header", "false"))).hasSize(3);
+  }
+
+  @Test
+  void aTypeNameThatRecursIsAnId() {
+    String text = "src,dst\nString,Object\nThread,Object\n";
+
+    assertThat(readEdges("input", text, Map.of())).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"@ 7", "v@ v7"})
+  void commentsAroundEdgesAreNoLglSections(String row) {
+    String text = "# edges\n" + repeatRow(row) + "# end\n";
+
+    assertThat(readEdges("input", text, Map.of("header", "false"))).hasSize(20);
+    assertThatThrownBy(
+            () -> readEdges("input", "# ann\n" + repeatRow("v@ 5") + "# bob\nv1 2\n", Map.of()))
+        .hasMessageContaining("LGL");
   }
 
   @Test
@@ -170,6 +191,7 @@ class SyntaxInIdsTest {
         "aaaa@.org\tmail.example.com|web.net|x-y.de",
         "aaaa@.org\tmail.example.com web.net",
         "http://a.org/@\thttps://b.net/x/y http://c.de",
+        "ann@\tbob,eve,joe",
         "ann@\tbob;eve_x"
       })
   void aListOfIdsThatDifferInLettersIsNoId(String row) {
@@ -179,7 +201,12 @@ class SyntaxInIdsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"ann@\tThe Matrix", "a@.org\tMr. Smith", "http://a.org/@\thttp://b.org/x,y"})
+      strings = {
+        "ann@\tParis,Texas",
+        "ann@\tThe Matrix",
+        "a@.org\tMr. Smith",
+        "http://a.org/@\thttp://b.org/x,y"
+      })
   void anIdMayHaveASeparator(String row) {
     assertThat(readEdges("input", "src\tdst\n" + repeatRow(row), Map.of())).hasSize(20);
   }

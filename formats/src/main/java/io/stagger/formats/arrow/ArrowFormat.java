@@ -1,5 +1,6 @@
 package io.stagger.formats.arrow;
 
+import io.stagger.formats.Column;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.row.RowFormat;
 import io.stagger.formats.row.RowSource;
@@ -34,6 +35,12 @@ public final class ArrowFormat extends RowFormat {
 
   @Override
   protected RowSource openRows(OpenSplit split) {
-    return ArrowMessages.translateErrors(split, () -> new ArrowSource(split));
+    return ArrowMessages.translateErrors(split, () -> new ArrowSource(split, Column.Role.KEY));
+  }
+
+  /** Labels that only the metadata holds are no coordinate, unless an option selects them. */
+  @Override
+  protected RowSource openPointRows(OpenSplit split) {
+    return ArrowMessages.translateErrors(split, () -> new ArrowSource(split, Column.Role.OPTIONAL));
   }
 }

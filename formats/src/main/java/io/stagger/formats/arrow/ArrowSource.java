@@ -58,7 +58,7 @@ final class ArrowSource implements RowSource {
   private final Map<Integer, List<@Nullable Object>> samples = new HashMap<>();
   private final Cursor rows;
 
-  ArrowSource(OpenSplit split) {
+  ArrowSource(OpenSplit split, Column.Role rangeIndexRole) {
     this.split = split;
     messages = new ArrowMessages(split);
     Schema schema = messages.getSchema();
@@ -95,7 +95,7 @@ final class ArrowSource implements RowSource {
               samples.getOrDefault(column, List.of())));
     }
     if (rangeIndex != null) {
-      columns.add(Column.of(rangeIndex.name(), Column.Kind.INTEGER, Column.Role.KEY));
+      columns.add(Column.of(rangeIndex.name(), Column.Kind.INTEGER, rangeIndexRole));
     }
     head =
         new FileHead(

@@ -4,6 +4,7 @@ import io.stagger.formats.FileHead;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.StringIdRules;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,19 +13,28 @@ import java.util.stream.Stream;
 
 /** Checks that the string ids of a file's first rows are ids, and not lists or literals. */
 public final class IdSample {
-  /** A list, a string literal, a formula, a call with a literal, or an object of Python. */
+  /** A list, a string literal, a formula, a call with a string, or an object of Python. */
   private static final Pattern LITERAL =
-      Pattern.compile(
-          "[\\[{].*[\\]}]|[ub]?'.*'|=\".*\"|[\\w.]++\\((-?[\\d.]+|'.*')\\)|<.* at 0x\\p{XDigit}+>");
+      Pattern.compile("[\\[{].*[\\]}]|[ub]?'.*'|=\".*\"|[\\w.]++\\('.*'\\)|<.* at 0x\\p{XDigit}+>");
+
+  /** A call such as {@code np.int64(7)}, but no title such as {@code Heat_(1995)}. */
+  private static final Pattern NUMERIC_CALL = Pattern.compile("[\\w.]++(?<!_)\\(-?[\\d.]+\\)");
 
   /** What remains of a line's syntax: an open bracket, or a separator such as {@code ->}. */
   private static final Pattern FRAGMENT = Pattern.compile(".*[(\\[{][^()\\[\\]{}]*+|[-=:;|<>]++");
 
-  /** An id with a value, as in {@code 7:0.5}. Group 1 is the id. */
-  private static final Pattern ID_AND_VALUE = Pattern.compile("([^:]++):[-+\\d.eE]++");
+  /**
+   * An id with a value, as in {@code 7:0.5}, but no IPv4 address with a port. Group 1 is the id.
+   */
+  private static final Pattern ID_AND_VALUE =
+      Pattern.compile("(?!\\d++(?:\\.\\d++){3}:\\d++$)([^:]++):[-+\\d.eE]++");
 
   private static final Pattern INTEGRAL_FLOAT = Pattern.compile("-?\\d+\\.0");
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;| \\x02]+");
+
+  /** Plain words with spaces, or two with a comma, are more often a name than a list. */
+  private static final Pattern NAME = Pattern.compile(".* .*|[^,;|]++,[^,;|]++");
+
   private static final Pattern DIGITS = Pattern.compile("\\d+");
   private static final Pattern MARK = Pattern.compile("[\\p{Punct}&&[^-_]]");
 
@@ -75,10 +85,23 @@ public final class IdSample {
 
   private static List<String> findLiterals(List<String> fields, Set<String> otherIds) {
     Set<String> otherForms = listForms(otherIds);
+    // The values of a column have one constructor, whereas ids such as ls(1) differ in their names.
+    String commonPrefix =
+        fields.stream()
+            .filter(NUMERIC_CALL.asMatchPredicate())
+            .collect(
+                Collectors.groupingBy(
+                    call -> call.substring(0, call.indexOf('(') + 1), Collectors.counting()))
+            .entrySet()
+            .stream()
+            .max(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .orElse("");
     return fields.stream()
         .filter(field -> {
           Matcher pair = ID_AND_VALUE.matcher(field);
           return LITERAL.matcher(field).matches()
+              || (field.startsWith(commonPrefix) && NUMERIC_CALL.matcher(field).matches())
               || FRAGMENT.matcher(field).matches()
               || (pair.matches()
                   && otherForms.contains(maskNumbers(pair.group(1)))
@@ -117,8 +140,7 @@ public final class IdSample {
         .filter(field -> {
           List<String> elements = List.of(LIST_SEPARATOR.split(field.strip()));
           List<String> marks = elements.stream().map(IdSample::findFirstMark).toList();
-          // Plain words with spaces between them are more often a name than a list.
-          boolean mayBeName = marks.contains("") && field.strip().contains(" ");
+          boolean mayBeName = marks.contains("") && NAME.matcher(field.strip()).matches();
           return field.indexOf(2) >= 0
               || (mayHoldLists
                   && !elements.isEmpty()

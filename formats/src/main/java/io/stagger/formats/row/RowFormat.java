@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public abstract class RowFormat implements EdgeFormat, PointFormat {
   protected abstract RowSource openRows(OpenSplit split);
 
+  /** Like {@link #openRows}, for a format whose default columns differ for points. */
+  protected RowSource openPointRows(OpenSplit split) {
+    return openRows(split);
+  }
+
   @Override
   public FileHead readEdgeHead(OpenSplit file, RowShape shape, ReadOptions options) {
     RowSource source = openRows(file);
@@ -26,7 +31,7 @@ public abstract class RowFormat implements EdgeFormat, PointFormat {
 
   @Override
   public FileHead readPointHead(OpenSplit file, ReadOptions options) {
-    return openRows(file).getHead();
+    return openPointRows(file).getHead();
   }
 
   @Override
@@ -49,6 +54,6 @@ public abstract class RowFormat implements EdgeFormat, PointFormat {
 
   @Override
   public RowDecoder createRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
-    return new RowPointDecoder(split, openRows(split), idType, options);
+    return new RowPointDecoder(split, openPointRows(split), idType, options);
   }
 }

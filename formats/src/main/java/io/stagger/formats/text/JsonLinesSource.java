@@ -17,7 +17,6 @@ import io.stagger.formats.row.RowSource;
 import io.stagger.formats.row.RowValues;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,13 +66,7 @@ final class JsonLinesSource implements RowSource {
             firstError == null ? createRowError(String.valueOf(e.getMessage())) : firstError;
       }
     }
-    // A writer may omit a null, so only a row with the most keys shows their order.
-    names =
-        sampleRows.stream()
-            .sorted(Comparator.comparingInt(values -> -values.size()))
-            .flatMap(values -> values.keySet().stream())
-            .distinct()
-            .toList();
+    names = mergeKeys(sampleRows);
     if (names.isEmpty()) {
       throw firstError == null
           ? split.createError("the first JSON objects have no keys")
@@ -89,6 +82,29 @@ final class JsonLinesSource implements RowSource {
                     column -> RowValues.describeColumn(names.get(column), sampleColumn(column)))
                 .toList());
     lines = new LineBuffer(split, 0, split.getStart(), split.getEnd());
+  }
+
+  /**
+   * Returns all keys of {@code rows}, starting with those of the first row. A writer may omit a
+   * null, so a longer row replaces that one if their common keys have the same order.
+   */
+  private static List<String> mergeKeys(List<Map<String, @Nullable Object>> rows) {
+    Set<String> firstKeys = Set.of();
+    for (Map<String, @Nullable Object> values : rows) {
+      Set<String> keys = values.keySet();
+      if (keys.size() > firstKeys.size()
+          && listCommonKeys(keys, firstKeys).equals(listCommonKeys(firstKeys, keys))) {
+        firstKeys = keys;
+      }
+    }
+    return Stream.concat(
+            firstKeys.stream(), rows.stream().flatMap(values -> values.keySet().stream()))
+        .distinct()
+        .toList();
+  }
+
+  private static List<String> listCommonKeys(Set<String> orderedKeys, Set<String> otherKeys) {
+    return orderedKeys.stream().filter(otherKeys::contains).toList();
   }
 
   @Override

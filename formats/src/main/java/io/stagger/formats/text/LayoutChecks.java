@@ -174,17 +174,32 @@ record LayoutChecks(
         && (hasTypeNames(rows.get(1), options.schema())
             || (options.schema().head().fileName().equals(file.getName()) && hasSecondNames()))) {
       throw file.createError(
-          "the second row, which starts with %s, looks like a header too; remove it, or put '# ' before the header if it is data"
-              .formatted(rows.get(1).quoteField(0)));
+          "the second row, which starts with %s, looks like a header too; remove it, or %s if it is data"
+              .formatted(
+                  rows.get(1).quoteField(0),
+                  shape == null || options.idType() != null
+                      ? "put '# ' before the header"
+                      : "pass --ids string"));
     }
   }
 
-  /** Among numbers, such a row is a bad row that may be skipped. */
+  /**
+   * Among numbers, such a row is a bad row that may be skipped. A type name is an id if it recurs
+   * below, or with {@code --ids string}.
+   */
   private boolean hasTypeNames(Fields row, InputSchema schema) {
     boolean mayBeValid = schema.idType() == IdType.STRING && shape != null && !shape.hasValue();
+    List<String> types = row.listTexts().stream().filter(TYPE_NAME.asMatchPredicate()).toList();
     return (mayBeValid || options.maxBadRowCount() == 0)
-        && 2 * row.listTexts().stream().filter(TYPE_NAME.asMatchPredicate()).count()
-            > row.getTrimmedCount();
+        && (shape == null || options.idType() != IdType.STRING)
+        && 2 * types.size() > row.getTrimmedCount()
+        && rows.stream()
+            .skip(2)
+            .map(Fields::listTexts)
+            // A concatenated file repeats the whole row.
+            .filter(texts -> !texts.equals(row.listTexts()))
+            .flatMap(List::stream)
+            .noneMatch(types::contains);
   }
 
   private boolean hasSecondNames() {

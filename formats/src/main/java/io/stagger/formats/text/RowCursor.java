@@ -41,6 +41,7 @@ final class RowCursor {
 
   private final @Nullable RowShape shape;
   private final List<String> leadingComments;
+  private final boolean mayBeLgl;
   private final int[] numericColumns;
   private final boolean hasTextColumn;
   private final ReadOptions options;
@@ -67,6 +68,10 @@ final class RowCursor {
         names.isEmpty() && options.schema() != null ? options.schema().head().listNames() : names;
     shape = layout.getShape();
     leadingComments = layout.listLeadingComments();
+    mayBeLgl =
+        shape != null
+            && shape.getIdCount() == 2
+            && UnsupportedText.mayBeLgl(leadingComments, layout.listDataRows());
     numericColumns =
         IntStream.range(0, columnCount)
             .filter(index -> head.columns().get(index).kind().isNumeric())
@@ -233,7 +238,7 @@ final class RowCursor {
     }
     Optional<String> problem =
         UnsupportedText.describeLglSection(comment, leadingComments, options);
-    if (problem.isPresent() && shape != null && shape.getIdCount() == 2) {
+    if (mayBeLgl && problem.isPresent()) {
       throw createError(problem.get());
     }
     String first = fields.getText(0);

@@ -67,17 +67,28 @@ final class UnsupportedText {
   }
 
   /**
-   * Returns an error message if {@code comment} and the comments at the start of its file may each
-   * name the source of the lines below them.
+   * Returns whether {@code leadingComments} may name sources of LGL, with {@code rows} as their
+   * targets and weights. A source has the type of the targets.
+   */
+  static boolean mayBeLgl(List<String> leadingComments, List<Fields> rows) {
+    return !leadingComments.isEmpty()
+        && leadingComments.stream().allMatch(LGL_SOURCE.asMatchPredicate())
+        && rows.stream()
+            .allMatch(row ->
+                row.getTrimmedCount() < 2
+                    || (row.getTrimmedCount() == 2 && Numbers.classifyField(row, 1).isNumeric()))
+        && (!Numbers.classifyColumn(rows, 0).isNumeric()
+            || StringIdRules.INTEGER.matcher(leadingComments.getLast().substring(2)).matches());
+  }
+
+  /**
+   * Returns an error message if {@code comment}, in a file for which {@link #mayBeLgl} holds, may
+   * name the source of the lines below it.
    */
   static Optional<String> describeLglSection(
       String comment, List<String> leadingComments, ReadOptions options) {
     boolean startsSection =
-        options.hasComments() == null
-            && !leadingComments.isEmpty()
-            && LGL_SOURCE.matcher(comment).matches()
-            && !leadingComments.contains(comment)
-            && leadingComments.stream().allMatch(LGL_SOURCE.asMatchPredicate());
+        LGL_SOURCE.matcher(comment).matches() && !leadingComments.contains(comment);
     return startsSection
         ? Optional.of(
             "%s may name the source of the lines below it in %s, or pass %s if each of those lines has its own source"

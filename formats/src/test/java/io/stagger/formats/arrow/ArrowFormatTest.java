@@ -128,6 +128,11 @@ class ArrowFormatTest {
     assertThat(readEdges(file, RowShape.WEIGHTED_EDGE, Map.of(), 100))
         .containsExactly("10|1|9.0", "12|2|8.0", "14|3|7.0", "16|4|6.0", "18|5|5.0");
     assertThat(readPoints(file, Map.of("id-column", "page"), 5000)).endsWith("18[5.0, 5.0]");
+    assertThat(readPoints(file, Map.of(), 5000))
+        .hasSize(5)
+        .last()
+        .asString()
+        .endsWith("[5.0, 5.0]");
     assertThatThrownBy(() -> readEdges(file, RowShape.EDGE, Map.of(), 100))
         .hasMessageContaining("expected 2 columns");
   }

@@ -94,6 +94,15 @@ class JsonLinesTest {
   }
 
   @Test
+  void aLongerRowDoesNotReorderEarlierKeys() {
+    String text = "{\"page\": 1, \"link\": 0}\n{\"link\": 3, \"rel\": 9, \"page\": 2}\n";
+
+    assertThat(
+            TestFiles.readEdges(createJsonFile(text), RowShape.EDGE, Map.of("columns", "1,2"), 100))
+        .containsExactly("1|0", "2|3");
+  }
+
+  @Test
   void aListColumnMayStartWithMoreNullsThanTheSampleHolds() {
     String text = "{\"src\": 1, \"dst\": null}\n".repeat(1100) + "{\"src\": 2, \"dst\": [3, 4]}\n";
 
