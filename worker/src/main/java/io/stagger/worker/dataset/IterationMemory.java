@@ -24,7 +24,36 @@ public final class IterationMemory {
   /** A near offset. Sweeps read neither out-degrees nor ids. */
   private static final int MAPPED_BYTES_PER_VERTEX = 4;
 
+  /** G1 gives whole regions to an array of half a region or more. */
+  private static final long REGION_BYTES = 1 << 20;
+
+  private static final int ARRAY_HEADER_BYTES = 16;
+
+  /** The launcher selects G1 for a worker with several threads from about this memory for jobs. */
+  private static final long MIN_REGION_WORKER_BYTES = 400 << 20;
+
   private IterationMemory() {}
+
+  /** Returns whether a worker of that size needs {@link #estimateRegionBytes}. */
+  public static boolean hasHeapRegions(long memoryBytes, int threadCount) {
+    return threadCount > 1 && memoryBytes >= MIN_REGION_WORKER_BYTES;
+  }
+
+  /** Returns the heap that whole regions add to the vertex arrays of a unit. */
+  public static long estimateRegionBytes(int vertexCount) {
+    // The contributions have a power of two as their length, and count as two arrays.
+    long byteCount =
+        (HEAP_BYTES_PER_VERTEX / Double.BYTES - 2) * computeArrayBytes(vertexCount)
+            + computeArrayBytes(2L * Integer.highestOneBit(vertexCount));
+    return Math.max(0, byteCount - estimateHeapBytes(vertexCount, 0));
+  }
+
+  private static long computeArrayBytes(long doubleCount) {
+    long byteCount = Double.BYTES * doubleCount;
+    return byteCount + ARRAY_HEADER_BYTES < REGION_BYTES / 2
+        ? byteCount
+        : REGION_BYTES * Math.ceilDiv(byteCount + ARRAY_HEADER_BYTES, REGION_BYTES);
+  }
 
   /** Returns the bytes of heap and page cache, without those of relays. */
   public static long estimateBytes(

@@ -74,6 +74,9 @@ final class UnitLoader {
 
   private boolean hasStartedLateIndex;
 
+  /** The length of the blocks whose units are being opened. */
+  private long openingBytes;
+
   UnitLoader(
       StageContext context,
       Grid grid,
@@ -244,10 +247,12 @@ final class UnitLoader {
     if (unit.unit == null) {
       requestInputs(unit);
       HeldUnit.Inputs inputs = unit.inputs;
-      if (inputs != null) {
-        openUnit(unit, inputs);
+      if (inputs == null
+          || (openingBytes > 0 && openingBytes + unit.cost > memory.getMaxOpeningBytes())) {
+        return false;
       }
-      return inputs != null;
+      openUnit(unit, inputs);
+      return true;
     }
     Unit opened = unit.unit;
     Consumer<Unit> restorer = unit.restorer;
@@ -340,6 +345,7 @@ final class UnitLoader {
     record Opened(Unit unit, BlockContent content, @Nullable UnitTotals totals) {}
     boolean needsTotals = EpochPlanner.startsTasksEarly(links.getEpoch(), job);
     unit.inputs = null;
+    openingBytes += unit.cost;
     submitTask(
         unit,
         "open",
@@ -361,6 +367,7 @@ final class UnitLoader {
           return new Opened(opened, content[0], needsTotals ? opened.computeTotals() : null);
         },
         (opened, nanos) -> {
+          openingBytes -= unit.cost;
           unit.unit = opened.unit();
           unit.content = opened.content();
           if (unit.isOwned() && unit.totals == null && opened.totals() != null) {

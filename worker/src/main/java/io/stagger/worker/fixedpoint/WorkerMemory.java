@@ -15,6 +15,9 @@ final class WorkerMemory {
   /** Each kind of cache may take this fraction of the memory, which the heap's reserve covers. */
   private static final int MEMORY_BYTES_PER_CACHE_BYTE = 32;
 
+  /** A unit that opens may hold its sources, two sets of weights and a copy: three blocks. */
+  private static final int MEMORY_BYTES_PER_OPENING_BYTE = 12;
+
   private final long memoryBytes;
   private final boolean allowsCaches;
   private final long[] heapBytesByUnit;
@@ -50,6 +53,11 @@ final class WorkerMemory {
   /** Returns the heap for copies of blocks, which cannot be revoked. */
   long getMaxCopyBytes() {
     return allowsCaches ? memoryBytes / MEMORY_BYTES_PER_CACHE_BYTE : 0;
+  }
+
+  /** Returns the length of the blocks that may be opened at once, unless that is only one. */
+  long getMaxOpeningBytes() {
+    return memoryBytes / MEMORY_BYTES_PER_OPENING_BYTE;
   }
 
   /** Drops the heap copies that the import has built, unless the home units leave room for them. */

@@ -195,18 +195,29 @@ public final class GraphImportStage extends PipelineStage {
         Manifest.newBuilder()
             .setMetadata(ByteString.copyFrom(completion.metadata()))
             .setPartitionCount(graph.getUnitCount())
-            .setSummary(summary)
-            .setEstimate(estimate);
+            .setSummary(summary);
+    boolean hasHeapRegions =
+        firstWorkers.stream()
+            .anyMatch(worker ->
+                IterationMemory.hasHeapRegions(worker.getMemoryBytes(), worker.getThreadCount()));
+    long totalRegionBytes = 0;
     for (ManifestEntry entry : entries) {
       int unit = entry.getPartitions(0);
       int unitVertexCount = graph.getUnitVertexCount(unit);
+      long regionBytes = hasHeapRegions ? IterationMemory.estimateRegionBytes(unitVertexCount) : 0;
+      totalRegionBytes += regionBytes;
       manifest.addEntries(
           entry.toBuilder()
               .setVertexCount(unitVertexCount)
               .setMemoryBytes(
-                  IterationMemory.estimateHeapBytes(unitVertexCount, 0) + rowBytes[unit]));
+                  IterationMemory.estimateHeapBytes(unitVertexCount, 0)
+                      + regionBytes
+                      + rowBytes[unit]));
     }
-    return manifest;
+    return manifest.setEstimate(
+        estimate.toBuilder()
+            .setMemoryBytes(estimate.getMemoryBytes() + totalRegionBytes)
+            .setPreferredMemoryBytes(estimate.getPreferredMemoryBytes() + totalRegionBytes));
   }
 
   /** Edges need no memory, but are swept faster from it. */

@@ -23,4 +23,14 @@ class IterationMemoryTest {
     assertThat(IterationMemory.estimateRelayBytes(1000, 1)).isZero();
     assertThat(IterationMemory.estimateRelayBytes(1000, 2)).isPositive();
   }
+
+  @Test
+  void largeArraysTakeWholeRegions() {
+    // Five arrays of 1.02 MiB take 2 MiB each, and the contributions take 3 MiB.
+    assertThat(
+            IterationMemory.estimateHeapBytes(133_000, 0)
+                + IterationMemory.estimateRegionBytes(133_000))
+        .isEqualTo(13 << 20);
+    assertThat(IterationMemory.estimateRegionBytes(30_000)).isZero();
+  }
 }

@@ -108,7 +108,29 @@ class WorkerMemoryTest {
               assertThat(((GraphBlock) unit).getNearSources().isMapped()).isTrue();
               return unit;
             }));
-    int[] sweepCounts = new int[2];
+    IntStream.Builder concurrentCounts = countConcurrentTasks(fixture, "sweep");
+    fixture.startAttempt();
+
+    fixture.awaitCertifiedRanks();
+
+    assertThat(concurrentCounts.build()).containsOnly(1, 2);
+  }
+
+  @Test
+  void largeUnitsOpenOneAtATime() {
+    FixedPointFixture fixture = new FixedPointFixture(1, 2, 8, GRAPH, UNIT_COUNT, 4 << 10);
+    fixture.harness.setTaskDuration(_ -> Duration.ofMillis(20));
+    IntStream.Builder concurrentCounts = countConcurrentTasks(fixture, "open");
+    fixture.startAttempt();
+
+    fixture.awaitCertifiedRanks();
+
+    assertThat(concurrentCounts.build()).containsOnly(1);
+  }
+
+  /** The result gets a worker's count of such tasks whenever it starts one. */
+  private static IntStream.Builder countConcurrentTasks(FixedPointFixture fixture, String name) {
+    int[] taskCounts = new int[2];
     IntStream.Builder concurrentCounts = IntStream.builder();
     fixture.contextDecorator =
         context ->
@@ -117,18 +139,14 @@ class WorkerMemoryTest {
                 context,
                 "compute",
                 (arguments, call) -> {
-                  if (arguments[0].equals("sweep")) {
-                    concurrentCounts.add(++sweepCounts[context.getWorkerIndex()]);
+                  if (arguments[0].equals(name)) {
+                    concurrentCounts.add(++taskCounts[context.getWorkerIndex()]);
                     arguments[2] =
-                        runBefore(() -> sweepCounts[context.getWorkerIndex()]--, arguments[2]);
+                        runBefore(() -> taskCounts[context.getWorkerIndex()]--, arguments[2]);
                   }
                   return call.call();
                 });
-    fixture.startAttempt();
-
-    fixture.awaitCertifiedRanks();
-
-    assertThat(concurrentCounts.build()).containsOnly(1, 2);
+    return concurrentCounts;
   }
 
   @SuppressWarnings("unchecked")

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the heap of each worker in the grid that a graph job would get. */
 final class GraphAdmission {
-  /** Whole units cannot fill all workers equally. The heap is a quarter above a worker's memory. */
+  /** Whole units cannot fill all workers equally. A heap is 9 to 25% above a worker's memory. */
   private static final double MAX_FILL = 1.2;
 
   /** Leaves the rest of {@link #MAX_FILL} to the standbys. */
