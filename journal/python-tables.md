@@ -11,7 +11,7 @@ The engine must choose the columns, but ids in memory must keep their type and v
 |---|---|
 | Write Parquet with names and types, and pass text as it is with `--ids string` | Chosen. Ids match those of any file or output. The result is cast to the type of the columns that `schemas.input` in `job.json` names. |
 | Number all text, as before | Not built. No warm start matches the numbers, and the engine cannot tell them from integer weights. |
-| Ask the engine for the columns with a job on one row | A second job for every call. Kept only for weighted edges with fractional ids, where types do not tell ids from weights. |
+| Ask the engine for the columns with a job on one row | A second job for every call. Kept only for ids that need numbering, where types do not tell them from weights or an index. |
 
 Ids that no file can have (dates, fractions, empty strings) are still numbered. The numbers are written as text, so the engine cannot take them for weights.
 An input of over 128 MiB becomes several files, because an uploaded Parquet file must fit in one worker's memory.

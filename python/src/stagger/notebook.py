@@ -27,6 +27,7 @@ from stagger.tables import (
     convert_column,
     convert_like,
     convert_table,
+    drop_row_labels,
     is_table,
     list_labels,
     open_table,
@@ -38,8 +39,9 @@ from stagger.vertex_ids import (
     IdCodec,
     IdTable,
     create_id_table,
-    has_fractional_ids,
+    create_sample_row,
     list_selected_names,
+    needs_column_selection,
 )
 from stagger.workspace import Workspace, is_path, is_path_list
 
@@ -119,16 +121,17 @@ def pagerank(
         else:
             table = open_table(edges, "edges")
             labels = None if columns is None else parse_labels(table, columns)
-            table = convert_table(table, "edges", labels)
-            if labels is None and weighted and has_fractional_ids(table):
-                labels = _resolve_weighted_columns(table, cluster)
-                table = table.select(labels)
             if labels is None:
-                tables["input"] = create_id_table(table, has_value=weighted)
-            else:
+                table = drop_row_labels(table, 3 if weighted else 2)
+            table = convert_table(table, "edges", labels)
+            tables["input"] = create_id_table(table, has_value=weighted)
+            if labels is None and needs_column_selection(tables, is_weighted=weighted):
+                labels = _resolve_edge_columns(table, cluster, is_weighted=weighted)
+                table = table.select(labels)
+            if labels is not None:
                 tables["input"] = IdTable(table, table.column_names[:2])
                 workspace.options["columns"] = f"1-{len(labels)}"
-            codec = IdCodec(tables)
+            codec = IdCodec(tables, has_joined_targets=options.get("target_separator") is not None)
             _add_id_options(workspace, codec, paths)
         for name, source in tables.items():
             table = codec.encode_table(source) if codec else source.table
@@ -251,12 +254,11 @@ def _convert_side_input(name: str, value: Any) -> IdTable:
     return IdTable(pa.table({"id": convert_column(value, name), "value": numbers}), ["id"])
 
 
-def _resolve_weighted_columns(table: Any, cluster: Location | None) -> list[str]:
-    """Return the source, the target and the weight, as a job on one row of ones selects them."""
-    with translate_conversion_errors("edges must have three columns of numbers"):
-        ones = pa.table(dict.fromkeys(table.column_names, pa.array([1.0])))
-        row = ones.cast(table.schema)
-    with _create_workspace({"weighted": True}, cluster) as workspace:
+def _resolve_edge_columns(table: Any, cluster: Location | None, *, is_weighted: bool) -> list[str]:
+    """Return the source, the target and any weight, as a job on one sample row selects them."""
+    with translate_conversion_errors("edges has a column of numbers with an unsupported type"):
+        row = create_sample_row(table)
+    with _create_workspace({"weighted": is_weighted or None}, cluster) as workspace:
         workspace.add_table("input", row, "edges")
         job = workspace.run_job("pagerank", shows_progress=False).job
     return list_selected_names(job, table, ["source", "target", "weight"])

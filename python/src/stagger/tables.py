@@ -2,7 +2,8 @@
 
 import importlib
 import json
-from collections import defaultdict
+import re
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -12,6 +13,8 @@ import pandas as pd
 import pyarrow as pa
 
 from stagger.errors import StaggerError
+
+EDGE_WORDS = re.compile(r"source|src|from|start|target|tgt|dst|dest|weight|(?<![a-z])(to|end)")
 
 
 def is_table(value: Any) -> bool:
@@ -52,6 +55,27 @@ def list_index_labels(table: Any) -> list[Any]:
     return [name for name in names if name is not None and name not in table.columns]
 
 
+def drop_row_labels(table: Any, column_count: int) -> Any:
+    """Remove a named index that only labels the rows of edges with all `column_count` columns.
+
+    Any other index stays, so that the engine refuses the table unless the names decide.
+    """
+    if len(list_labels(table)) != column_count:
+        return table
+    if isinstance(table, pd.DataFrame):
+        index, names = table.index, list_index_labels(table)
+        has_times = index.dtype.kind in "mM" and index.dtype not in list(table.dtypes)
+        if names and not EDGE_WORDS.search(str(names).lower()) and (has_times or index.is_unique):
+            return table.reset_index(drop=True)
+        return table
+    # Arrow has a RangeIndex only in its metadata, and any other index as a column.
+    levels = (table.schema.pandas_metadata or {}).get("index_columns", [])
+    names = [level["name"] for level in levels if isinstance(level, dict)]
+    if names and not EDGE_WORDS.search(str(names).lower()):
+        return table.replace_schema_metadata()
+    return table
+
+
 def parse_labels(table: Any, columns: str | Iterable[Any]) -> list[Any]:
     if not isinstance(columns, str):
         return list(columns)
@@ -82,7 +106,12 @@ def convert_table(table: Any, description: str, labels: Sequence[Any] | None = N
     """Return the columns `labels` in Arrow. The default includes the named levels of an index."""
     index_labels = list_index_labels(table)
     labels = [*list_labels(table), *index_labels] if labels is None else labels
-    names = list(map(str, labels))
+    # A column may be selected twice, but Parquet needs distinct names.
+    counts: Counter[Any] = Counter()
+    names = []
+    for label in labels:
+        counts[label] += 1
+        names.append(str(label) if counts[label] == 1 else f"{label} ({counts[label]})")
     if not names or len(set(names)) < len(names):
         message = f"{description} needs one or more distinct columns, but has {names[:20]}"
         raise StaggerError("INVALID_INPUT", message)

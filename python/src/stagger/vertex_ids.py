@@ -38,9 +38,27 @@ def create_id_table(table: Any, *, has_value: bool) -> IdTable:
     return IdTable(table, [name for name in names if not (has_value and _is_number(table[name]))])
 
 
-def has_fractional_ids(table: Any) -> bool:
-    """Return whether weighted edges have more columns that need numbering than their weight."""
-    return sum(_is_number(column) and _needs_numbering(column) for column in table.columns) > 1
+def needs_column_selection(tables: Mapping[str, IdTable], *, is_weighted: bool) -> bool:
+    """Return whether ids may need numbering, but the types do not identify the id columns."""
+    edges = tables["input"]
+    if len(edges.id_names) == 2 or edges.table.num_columns < 2 + is_weighted:
+        return False
+    columns = edges.table.columns
+    # Fractions in only the last column are the usual weights, which need no second job.
+    if is_weighted and _is_number(columns[-1]):
+        columns.pop()
+    for name in tables.keys() - {"input"}:
+        columns += tables[name].list_id_columns()
+    return any(map(_needs_numbering, columns))
+
+
+def create_sample_row(table: Any) -> Any:
+    """Return one valid edge with the names and the index of `table`, and its types of numbers."""
+    columns = [
+        pa.array([1.0]).cast(_get_value_type(column)) if _is_number(column) else pa.array(["a"])
+        for column in table.columns
+    ]
+    return pa.table(columns, names=table.column_names, metadata=table.schema.metadata)
 
 
 def list_selected_names(job: JobStatus, table: Any, roles: Sequence[str]) -> list[str]:
@@ -61,7 +79,8 @@ def list_selected_names(job: JobStatus, table: Any, roles: Sequence[str]) -> lis
 class IdCodec:
     """Converts the ids of `tables`, which are by option name and have the edges under `input`."""
 
-    def __init__(self, tables: Mapping[str, IdTable]) -> None:
+    def __init__(self, tables: Mapping[str, IdTable], *, has_joined_targets: bool = False) -> None:
+        self._has_joined_targets = has_joined_targets
         self._edges = tables["input"]
         self._columns = [column for table in tables.values() for column in table.list_id_columns()]
         self._ids = None
@@ -89,7 +108,9 @@ class IdCodec:
             return {"ids": "string"}
         columns = [column for column in self._edges.list_id_columns() if _is_text(column)]
         has_blanks = columns and any(map(_has_outer_blanks, self._columns))
-        return {"ids": "string" if columns else None, "trim": False if has_blanks else None}
+        # Beside sources that are numbers, the single targets decide the id type.
+        is_text = len(columns) > (1 if self._has_joined_targets else 0)
+        return {"ids": "string" if is_text else None, "trim": False if has_blanks else None}
 
     def encode_table(self, source: IdTable) -> Any:
         """The numbers are text, so that the engine cannot take them for weights."""
@@ -106,7 +127,12 @@ class IdCodec:
         if self._ids is not None:
             column, id_type = self._ids.take(column.cast(pa.int64())), self._type
         elif names := list_selected_names(job, self._edges.table, ["source", "target"]):
-            id_type = _unify_id_types([self._edges.table[name] for name in names])
+            columns = [self._edges.table[name] for name in names]
+            if self._has_joined_targets and not _is_text(columns[0]):
+                if _is_text(column):
+                    return column
+                columns = columns[:1]
+            id_type = _unify_id_types(columns)
         else:
             return column
         try:

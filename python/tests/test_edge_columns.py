@@ -1,0 +1,76 @@
+"""The id columns of edges in memory are found beside an index or a weight of any type."""
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+from test_notebook import assert_ranks, name_edges, solve_ranks
+from test_notebook_arguments import DAYS, use_cluster  # noqa: F401
+
+import stagger
+
+LINKS = pd.DataFrame(name_edges(range(5))).set_axis(["page", "link"], axis=1)
+WEIGHTS = np.arange(1, 8)
+
+
+@pytest.mark.parametrize(
+    ("edges", "ids"),
+    [
+        (LINKS.rename_axis("edge_id"), range(5)),
+        (pa.Table.from_pandas(LINKS.rename_axis("edge_id")), range(5)),
+        (LINKS.set_index(pd.DatetimeIndex(DAYS[:1] * 7, name="time")), range(5)),
+        (pd.DataFrame(name_edges(DAYS), pd.Index([1] * 7, name="batch"))[["dst", "src"]], DAYS),
+    ],
+)
+def test_an_index_of_row_labels_is_ignored(edges, ids):
+    assert_ranks(stagger.pagerank(edges), ids, solve_ranks())
+
+
+@pytest.mark.parametrize(
+    "edges",
+    [
+        LINKS.assign(clicks=WEIGHTS).set_index("page"),
+        LINKS.rename_axis("sourceId"),
+    ],
+)
+def test_an_index_that_may_hold_ids_needs_columns(edges):
+    with pytest.raises(stagger.StaggerError, match=r"expected 2 columns.*columns="):
+        stagger.pagerank(edges)
+
+
+def test_one_id_column_may_have_fractions_beside_integer_weights():
+    edges = pd.DataFrame({"src": [0.5, 0.5], "dst": [1, 2], "weight": [1, 3]})
+
+    assert stagger.pagerank(edges, weighted=True)["id"].tolist() == [2, 1, 0.5]
+
+
+def test_a_fraction_may_be_a_vertex_of_weighted_integer_edges():
+    edges = pd.DataFrame(name_edges(range(5))).assign(weight=WEIGHTS)
+
+    ranks = stagger.pagerank(edges, weighted=True, vertices=[0.5])
+
+    assert_ranks(ranks, [*range(5), 0.5], solve_ranks(6, WEIGHTS))
+
+
+def test_a_column_may_be_selected_twice():
+    ranks = stagger.pagerank(LINKS, columns=["page", "link", "link"], weighted=True)
+
+    assert_ranks(ranks, range(5), solve_ranks(5, LINKS["link"].to_numpy()))
+
+
+@pytest.mark.parametrize(
+    ("sources", "targets", "expected_ids"),
+    [([1, 2], ["2|3", "3"], [3, 2, 1]), (["1", "02"], ["02|2", "2"], ["2", "02", "1"])],
+)
+def test_joined_targets_get_the_type_of_the_sources(sources, targets, expected_ids):
+    edges = pd.DataFrame({"src": sources, "dst": targets})
+
+    assert stagger.pagerank(edges, target_separator="pipe")["id"].tolist() == expected_ids
+
+
+def test_names_of_values_need_columns():
+    edges = LINKS.set_axis(["user", "score"], axis=1)
+
+    with pytest.raises(stagger.StaggerError, match=r"named like a value.*columns="):
+        stagger.pagerank(edges)
+    assert_ranks(stagger.pagerank(edges, columns=["user", "score"]), range(5), solve_ranks())
