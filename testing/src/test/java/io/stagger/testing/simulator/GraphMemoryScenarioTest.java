@@ -75,6 +75,15 @@ class GraphMemoryScenarioTest extends ShortageScenario {
   }
 
   @Test
+  void aSmallThirdWorkerDoesNotMakeAdmissionRefuseAJob() throws IOException {
+    startCluster(3, LARGE_MEMORY_BYTES);
+    restartWorker(cluster.listWorkers().getLast(), importGraph(0, 0, 8000) / 50);
+    simulator.runFor(Duration.ofSeconds(3));
+
+    assertCompletes(submitStoredJob());
+  }
+
+  @Test
   void aJobRunsWithoutAWorkerWhoseBlocksFitNeitherOnDiskNorInMemory() throws IOException {
     startCluster(3, LARGE_MEMORY_BYTES);
     WorkerSlot fullWorker = cluster.listWorkers().getLast();

@@ -299,19 +299,11 @@ public final class Admission {
 
   /**
    * Returns why the job of {@code spec} on the graph {@code dataset} does not fit on each of {@code
-   * workers}, also after the loss of a failure domain, or null.
+   * workers}, or on all of them together after the loss of a failure domain, or null.
    */
   @Nullable String findGraphShortage(JobSpec spec, Manifest dataset, List<WorkerInfo> workers) {
     String shortage = findRecoveryShortage(UnitMemory.estimateResources(spec, dataset), workers);
-    if (shortage == null) {
-      shortage = findShareShortage(spec, dataset, workers);
-    }
-    List<WorkerInfo> survivors = GraphAdmission.omitLargestDomain(workers);
-    if (shortage != null || survivors.equals(workers)) {
-      return shortage;
-    }
-    shortage = findShareShortage(spec, dataset, survivors);
-    return shortage == null ? null : "after the loss of one failure domain, " + shortage;
+    return shortage != null ? shortage : findShareShortage(spec, dataset, workers);
   }
 
   private @Nullable String findShareShortage(
