@@ -264,8 +264,10 @@ final class LeaderService implements ClusterService {
         LogEntry.newBuilder()
             .setDeleteOutput(DeleteOutput.newBuilder().setPath(path).setGeneration(generation));
     return startCall((leader, call) -> {
-      PublishedOutput output =
-          new CatalogRules(leader.getTerm().getState()).getOutput(path, generation);
+      var match =
+          new Match(
+              OutputCatalog.normalizePath(path),
+              new CatalogRules(leader.getTerm().getState()).getOutput(path, generation));
       Runnable proposeDeletion =
           () ->
               leader
@@ -273,16 +275,11 @@ final class LeaderService implements ClusterService {
                   .proposeEntry(
                       entry,
                       _ ->
-                          leader
-                              .getOutputDeleter()
-                              .deleteDirectories(output, call.future::complete),
+                          leader.getOutputDeleter().deleteDirectories(match, call.future::complete),
                       call.future::completeExceptionally);
       leader
           .getLinkChecker()
-          .checkDeletion(
-              new Match(OutputCatalog.normalizePath(path), output),
-              call.future,
-              () -> call.runAsLeader(_ -> proposeDeletion.run()));
+          .checkDeletion(match, call.future, () -> call.runAsLeader(_ -> proposeDeletion.run()));
     });
   }
 

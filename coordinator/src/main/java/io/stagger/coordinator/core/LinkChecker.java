@@ -7,11 +7,13 @@ import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.OutputCatalog;
 import io.stagger.coordinator.metadata.OutputCatalog.Match;
 import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.formats.output.OutputGenerations;
 import io.stagger.transport.Peer;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.PathResolution;
 import io.stagger.transport.proto.PublishedOutput;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Asks the workers whether the link by which a record was found still leads to its output. */
 final class LinkChecker {
@@ -28,8 +31,8 @@ final class LinkChecker {
   private final Term term;
   private final ConditionWaiters waiters;
 
-  /** For each request, the workers' answers by incarnation. */
-  private final Map<Long, Map<Long, PathResolution>> answersByRequestId = new HashMap<>();
+  /** For each request, the workers' answers. */
+  private final Map<Long, Map<Peer, PathResolution>> answersByRequestId = new HashMap<>();
 
   private long requestCount;
 
@@ -47,18 +50,23 @@ final class LinkChecker {
     checkLink(
         match,
         answer -> catalog.getOutput(answer.getPathHash()).getGeneration() > 0,
+        List.of(),
         reply,
         onSuccess);
   }
 
-  /** Fails {@code reply} unless the link leads to the record's output on some worker. */
+  /**
+   * Fails {@code reply} unless the link leads to the record's output on some worker, and on every
+   * answering host that has a part.
+   */
   void checkDeletion(Match match, CompletableFuture<?> reply, Runnable onSuccess) {
-    checkLink(match, _ -> true, reply, onSuccess);
+    checkLink(match, _ -> true, match.output().getPartHostsList(), reply, onSuccess);
   }
 
   private void checkLink(
       Match match,
       Predicate<PathResolution> isConflict,
+      List<String> requiredHosts,
       CompletableFuture<?> reply,
       Runnable onSuccess) {
     if (!match.isByLink()) {
@@ -66,7 +74,7 @@ final class LinkChecker {
       return;
     }
     long requestId = term.getFirstScope() + requestCount++;
-    Map<Long, PathResolution> answers = new LinkedHashMap<>();
+    Map<Peer, PathResolution> answers = new LinkedHashMap<>();
     answersByRequestId.put(requestId, answers);
     var request = PathResolution.newBuilder().setRequestId(requestId).setLocation(match.path());
     List<WorkerRecord> workers =
@@ -76,9 +84,20 @@ final class LinkChecker {
           Peer.of(worker.getInfo()), LeaderMessage.newBuilder().setPathResolution(request));
     }
     BooleanSupplier isConfirmed =
-        () -> answers.values().stream().anyMatch(answer -> leadsTo(answer, match.output()));
+        () -> {
+          Map<Boolean, List<String>> hostsByMatch =
+              answers.entrySet().stream()
+                  .collect(
+                      Collectors.partitioningBy(
+                          entry -> leadsTo(entry.getKey().host(), entry.getValue(), match.output()),
+                          Collectors.mapping(entry -> entry.getKey().host(), Collectors.toList())));
+          return !hostsByMatch.getOrDefault(true, List.of()).isEmpty()
+              && Collections.disjoint(hostsByMatch.getOrDefault(false, List.of()), requiredHosts);
+        };
     waiters.waitUntil(
-        () -> isConfirmed.getAsBoolean() || answers.size() >= workers.size(),
+        () ->
+            answers.size() >= workers.size()
+                || (requiredHosts.isEmpty() && isConfirmed.getAsBoolean()),
         TIMEOUT,
         () -> {
           answersByRequestId.remove(requestId);
@@ -98,8 +117,10 @@ final class LinkChecker {
   }
 
   /** The real path may differ between machines, but the generation does not. */
-  private static boolean leadsTo(PathResolution answer, PublishedOutput output) {
-    return answer.getPathHash() == output.getPathHash()
+  private static boolean leadsTo(String host, PathResolution answer, PublishedOutput output) {
+    String hostPath = output.getRealPathsByHostMap().get(host);
+    return answer.getPathHash()
+            == (hostPath == null ? output.getPathHash() : OutputGenerations.hashRealPath(hostPath))
         || answer.getGeneration() == output.getGeneration();
   }
 
@@ -112,9 +133,9 @@ final class LinkChecker {
   }
 
   void recordAnswer(Peer sender, PathResolution answer) {
-    Map<Long, PathResolution> answers = answersByRequestId.get(answer.getRequestId());
+    Map<Peer, PathResolution> answers = answersByRequestId.get(answer.getRequestId());
     if (answers != null) {
-      answers.put(sender.incarnation(), answer);
+      answers.put(sender, answer);
     }
   }
 }

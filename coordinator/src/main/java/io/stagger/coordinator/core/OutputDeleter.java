@@ -40,16 +40,18 @@ final class OutputDeleter {
     this.waiters = waiters;
   }
 
-  /** Passes the hosts that may still have a directory of {@code output} to {@code onEnd}. */
-  void deleteDirectories(PublishedOutput output, Consumer<List<String>> onEnd) {
+  /**
+   * Passes the hosts that may still have a directory at the path of {@code match} to {@code onEnd}.
+   */
+  void deleteDirectories(OutputCatalog.Match match, Consumer<List<String>> onEnd) {
+    PublishedOutput output = match.output();
     long requestId = term.getFirstScope() + requestCount++;
     var deletion =
         new Deletion(
             DirectoryDeletion.newBuilder()
                 .setRequestId(requestId)
-                .setLocation(output.getLocation())
+                .setLocation(match.path())
                 .setPathHash(output.getPathHash())
-                .setRealPath(output.getRealPath())
                 .addGenerations(output.getGeneration())
                 .addAllGenerations(OutputCatalog.listEarlierGenerations(output))
                 .build(),

@@ -114,10 +114,14 @@ public final class OutputCatalog {
   private Stream<Match> streamMatches(String path) {
     String name = normalizePath(path);
     // A record of an earlier release has only the hash of its real path.
-    return Stream.concat(
-            Stream.of(OutputGenerations.hashRealPath(name)),
-            pathHashesByName.getOrDefault(name, Set.of()).stream())
-        .map(this::getOutput)
+    PublishedOutput owner = getOutput(OutputGenerations.hashRealPath(name));
+    // One host's outdated link must not give a record the real path of another.
+    Stream<PublishedOutput> others =
+        pathHashesByName.getOrDefault(name, Set.of()).stream()
+            .map(this::getOutput)
+            .filter(output ->
+                owner.getGeneration() == 0 || normalizePath(output.getLocation()).equals(name));
+    return Stream.concat(Stream.of(owner), others)
         .filter(output -> output.getGeneration() > 0)
         .map(output -> new Match(name, output));
   }

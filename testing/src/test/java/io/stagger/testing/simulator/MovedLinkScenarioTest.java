@@ -15,6 +15,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each night is exported through the link {@code current}, which then moves to another night. */
 class MovedLinkScenarioTest extends OutputScenario {
@@ -62,6 +64,49 @@ class MovedLinkScenarioTest extends OutputScenario {
 
     assertThat(findRecord(FIRST_OUTPUT).orElseThrow().getIsDeleted()).isFalse();
     assertThat(getPath(0, FIRST_OUTPUT + "/job.json")).exists();
+  }
+
+  @Test
+  void aDeletionRefusesALinkThatOneMachineHasNotMoved() throws IOException {
+    setLink("night-2");
+    setLink(2, "night-1");
+
+    assertThatThrownBy(() -> deleteOutput(LINKED_OUTPUT)).hasMessageContaining("real path");
+
+    for (int host = 0; host < 3; host++) {
+      assertThat(getPath(host, FIRST_OUTPUT + "/job.json")).exists();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anExportThroughOneOutdatedLinkLeavesTheEarlierNightItsRecord(int outdatedHost)
+      throws IOException {
+    long firstGeneration = findRecord(FIRST_OUTPUT).orElseThrow().getGeneration();
+    setLink("night-2");
+    setLink(outdatedHost, "night-1");
+    long generation = exportCentroids(LINKED_OUTPUT);
+
+    assertThat(findRecord(FIRST_OUTPUT).orElseThrow().getGeneration()).isEqualTo(firstGeneration);
+    deleteOutput(FIRST_OUTPUT);
+    simulator.runFor(Duration.ofSeconds(2));
+
+    for (int host = 0; host < 3; host++) {
+      assertThat(readGeneration(host, LINKED_OUTPUT)).isEqualTo(generation);
+    }
+  }
+
+  @Test
+  void aDeletionRemovesNothingOutsideTheNamedPath() throws IOException {
+    setLink(1, "night-2");
+    setLink(2, "night-3");
+    long generation = exportCentroids(LINKED_OUTPUT);
+
+    deleteOutput(FIRST_OUTPUT);
+    simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(readGeneration(1, LINKED_OUTPUT)).isEqualTo(generation);
+    assertThat(readGeneration(2, LINKED_OUTPUT)).isEqualTo(generation);
   }
 
   @Test
@@ -187,9 +232,13 @@ class MovedLinkScenarioTest extends OutputScenario {
 
   private void setLink(String target) throws IOException {
     for (int host = 0; host < 3; host++) {
-      Files.createDirectories(getPath(host, target));
-      Files.deleteIfExists(getPath(host, "current"));
-      Files.createSymbolicLink(getPath(host, "current"), Path.of(target));
+      setLink(host, target);
     }
+  }
+
+  private void setLink(int host, String target) throws IOException {
+    Files.createDirectories(getPath(host, target));
+    Files.deleteIfExists(getPath(host, "current"));
+    Files.createSymbolicLink(getPath(host, "current"), Path.of(target));
   }
 }

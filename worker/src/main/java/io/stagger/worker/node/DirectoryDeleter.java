@@ -7,7 +7,6 @@ import io.stagger.transport.proto.DirectoryReport;
 import io.stagger.transport.proto.WorkerMessage;
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -45,40 +44,25 @@ final class DirectoryDeleter {
   private DirectoryReport.State applyRequest(DirectoryDeletion request, List<String> knownPaths)
       throws IOException {
     FileAccess files = environment.files();
-    for (String directory : listDirectories(request, knownPaths)) {
-      long pathHash = OutputGenerations.hashRealPath(directory);
-      // At another real path, an earlier generation may be the output that a copy came from.
-      int generationCount = pathHash == request.getPathHash() ? request.getGenerationsCount() : 1;
-      for (long generation : request.getGenerationsList().subList(0, generationCount)) {
-        var replacement =
-            new OutputGenerations.Replacement(directory, pathHash, generation, _ -> true);
-        if (!request.getIsConfirmed() && OutputGenerations.isStale(files, replacement)) {
-          return DirectoryReport.State.STATE_FOUND;
-        }
-        if (request.getIsConfirmed() && OutputGenerations.deleteIfStale(files, replacement)) {
-          LOG.info("deleted generation {} of {}", generation, directory);
-        }
+    String directory = FileAccess.resolveRealPath(request.getLocation()).toString();
+    long pathHash = OutputGenerations.hashRealPath(directory);
+    boolean isRecordPath = pathHash == request.getPathHash();
+    if (!isRecordPath && !knownPaths.contains(directory)) {
+      return DirectoryReport.State.STATE_ABSENT;
+    }
+    // At another real path, an earlier generation may be the output that a copy came from.
+    int generationCount = isRecordPath ? request.getGenerationsCount() : 1;
+    for (long generation : request.getGenerationsList().subList(0, generationCount)) {
+      var replacement =
+          new OutputGenerations.Replacement(directory, pathHash, generation, _ -> true);
+      if (!request.getIsConfirmed() && OutputGenerations.isStale(files, replacement)) {
+        return DirectoryReport.State.STATE_FOUND;
+      }
+      if (request.getIsConfirmed() && OutputGenerations.deleteIfStale(files, replacement)) {
+        LOG.info("deleted generation {} of {}", generation, directory);
       }
     }
     return DirectoryReport.State.STATE_ABSENT;
-  }
-
-  /**
-   * Lists the real paths that the record's exports may have written. A link in its location may
-   * have moved since, or have another target on each machine.
-   */
-  private static Set<String> listDirectories(DirectoryDeletion request, List<String> knownPaths)
-      throws IOException {
-    Set<String> directories = new LinkedHashSet<>();
-    if (!request.getRealPath().isEmpty()) {
-      directories.add(request.getRealPath());
-    }
-    String target = FileAccess.resolveRealPath(request.getLocation()).toString();
-    if (OutputGenerations.hashRealPath(target) == request.getPathHash()
-        || knownPaths.contains(target)) {
-      directories.add(target);
-    }
-    return directories;
   }
 
   private void sendReport(DirectoryDeletion request, DirectoryReport.State state) {
