@@ -3,7 +3,7 @@
 **Problem.** Three seconds of silence start a recomputation, and most silences end with the disks intact. A job's own stages could already return to their earlier results.
 The readers of a stored dataset could not: the entry that replaced the dataset [reset them all](bugs/dataset-recomputation-fails-reader.md).
 
-**Invariant.** A job keeps its finished stages and its source until it has finished those stages again. `LogInvariants` checks that as `RecomputationKeepsFinishedStages`.
+**Invariant.** A job keeps its finished stages and its source until it has finished those stages again, and a graph job until it has [committed a round](bugs/reimport-rejects-tolerance.md) on them. `LogInvariants` checks that as `RecomputationKeepsFinishedStages`.
 `RecomputeSimulationTest` stops holders and leaders and deletes inputs, but loses no disk, so every job must complete. 17 of its 24 seeds broke the invariant before the change.
 
 | Option | Verdict |
@@ -23,4 +23,5 @@ The rejected options were not built.
 
 - A staged export that has had an attempt fails when its result is replaced, because a fenced worker may still write to its one location. The commands repeat it. An export that the workers publish has a staging directory for each attempt, and now restarts instead (`RecomputeSafetyScenarioTest.anExportThatTheWorkersPublishRestartsOnTheRecomputedResult`).
 - The `errorBound` of an unread result [can rise](bugs/recomputed-error-bound.md).
-- From reading: a dataset that is imported again during a large outage is partitioned for the workers that answered then.
+- A dataset that is imported again during a large outage is partitioned for the workers that answered then, and [can reject a tolerance](bugs/recomputed-dataset-rejects-tolerance.md).
+- A [backup from before a recomputation](bugs/restore-after-recomputation.md) names the replaced blocks.

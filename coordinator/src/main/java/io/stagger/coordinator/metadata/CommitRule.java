@@ -145,7 +145,7 @@ public final class CommitRule {
     if (stage.getKind() == StageKind.STAGE_KIND_EXPORT) {
       RecomputeTransitions.recordRead(state, job.getSpec().getExport().getSourceJobId());
     }
-    RecomputeTransitions.dropReplacedStages(job);
+    RecomputeTransitions.dropReplacedStages(state, job);
     updateAcceptance(job);
   }
 

@@ -139,11 +139,16 @@ public final class RecomputeTransitions {
     jobs.putJob(next);
   }
 
-  /** Forgets the earlier stages of {@code job} once it has finished each of them again. */
-  static void dropReplacedStages(JobRecord.Builder job) {
+  /**
+   * Forgets the earlier stages of {@code job} once it has finished each of them again, and has
+   * committed a round on its new dataset, whose partitions the iteration may reject.
+   */
+  static void dropReplacedStages(ClusterState state, JobRecord.Builder job) {
     skipEmptyJoin(job);
     for (int index = 0; index < job.getEarlierStagesCount(); index++) {
-      if (job.getEarlierStages(index).hasResult() && !job.getStages(index).hasResult()) {
+      StageRecord stage = job.getStages(index);
+      boolean awaitsRound = state.getMetadataVersion() >= 2 && stage.getIsCheckpointOutdated();
+      if (!stage.hasResult() && (job.getEarlierStages(index).hasResult() || awaitsRound)) {
         return;
       }
     }
