@@ -230,6 +230,22 @@ def test_warm_start_takes_missing_centroids_from_the_catalog(cluster, client, tm
     assert np.array_equal(output.read_array("initial-centroids"), np.load(whole / "centroids.npy"))
 
 
+def test_an_export_keeps_a_warm_start_that_only_the_workers_have(cluster, client, tmp_path, disk):
+    points, parent = tmp_path / "points.npy", disk / "parent"
+    np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
+    export_clusters(cluster, points, parent)
+    export_clusters(cluster, points, parent / "archive")
+    request = stagger.define_kmeans(points, k=3, warm_start=parent / "archive")
+    job_id = client.wait_for_job(client.submit_job(request).id).id
+
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command(
+            "job", "result", job_id, "--output", parent, "--overwrite", "--output-on-workers"
+        )
+
+    assert (cluster.directory.parent / "parent/archive/job.json").exists()
+
+
 def test_export_refuses_a_recorded_path_that_this_machine_lacks(cluster, client, tmp_path, disk):
     points, location = tmp_path / "points.npy", disk / "recorded"
     np.save(points, np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))

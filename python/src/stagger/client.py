@@ -305,9 +305,12 @@ class Client:
             return request
         content = encode_centroids(centroids, request.parameters["k"])
         name = "centroids" if request.algorithm == "assign" else "init"
+        # `define_kmeans` has named no source if this machine lacks the output.
+        sources = {name: f"{source.location}/job.json", **request.attachment_sources}
         return replace(
             request,
             attachments={**request.attachments, name: content},
+            attachment_sources=sources,
             centroid_columns=compute_column_fingerprint(self._catalog.find_job(source.location)),
         )
 

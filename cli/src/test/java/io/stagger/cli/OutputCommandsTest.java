@@ -50,6 +50,21 @@ class OutputCommandsTest {
   }
 
   @Test
+  void aJobRecordsTheOutputWhoseCentroidsCameFromTheCatalog() throws IOException {
+    runOnCluster(KMEANS + "--output-on-workers --output @remote").requireSuccess();
+    FileOperations.deleteTree(directory.resolve("remote"));
+
+    for (String name : List.of("remote", "remote/centroids/*.npy")) {
+      JsonNode job =
+          runOnCluster(KMEANS + "--overwrite --output @other --init @" + name).requireSuccess();
+
+      assertThat(job.get("sideInputs"))
+          .extracting(JsonNode::asText)
+          .containsExactly(directory + "/remote/job.json");
+    }
+  }
+
+  @Test
   void onlyAnExportToTheWorkersReplacesAnOutputUntilItIsDeleted() throws IOException {
     runOnCluster(KMEANS + "--output-on-workers --output @kept").requireSuccess();
     String download = KMEANS + "--overwrite --output @kept";

@@ -32,10 +32,13 @@ final class CentroidFiles {
    * {@code location}. For the centroids of an output that is its {@code job.json}, which permits
    * replacing that output, but no directory above it.
    */
-  static Optional<String> findInitSource(String location, List<InputFile> files) {
+  static Optional<String> findInitSource(
+      String location, List<InputFile> files, OutputCatalog catalog) {
     String name = files.getFirst().name();
     if (name.endsWith(DOWNLOAD_SUFFIX)) {
-      return Optional.empty();
+      return catalog
+          .findEnclosingRecord(name.substring(0, name.length() - DOWNLOAD_SUFFIX.length()), false)
+          .map(record -> JobFile.resolveName(record.path(), StagedOutput.JOB_FILE));
     }
     Matcher array = InitialCentroids.OUTPUT_ARRAY.matcher(name);
     return Optional.of(

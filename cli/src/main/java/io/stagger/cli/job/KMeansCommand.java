@@ -111,7 +111,7 @@ public final class KMeansCommand extends AlgorithmCommand {
           inputOptions,
           sideOptions.getOptions("init"),
           getWarmStartCatalog());
-      CentroidFiles.findInitSource(init, files)
+      CentroidFiles.findInitSource(init, files, getWarmStartCatalog())
           .ifPresent(source -> request.putAttachmentSource("init", source));
     }
     return request;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import io.stagger.coordinator.core.OutputQuery;
 import io.stagger.coordinator.metadata.OutputCatalog.Match;
 import java.io.IOException;
@@ -53,7 +55,9 @@ class MovedLinkScenarioTest extends OutputScenario {
     var reply = cluster.findLeader().getService().listOutputs(createQuery());
     simulator.runFor(Duration.ofSeconds(3));
 
-    assertThat(reply).isCompletedExceptionally();
+    assertThat(reply.exceptionNow())
+        .isInstanceOfSatisfying(
+            StaggerException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.REFUSED));
   }
 
   @Test

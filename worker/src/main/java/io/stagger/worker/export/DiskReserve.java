@@ -41,7 +41,7 @@ final class DiskReserve {
       return;
     }
     // A concurrent export may rename the output itself.
-    Path output = findExistingAncestor(Path.of(location).resolveSibling(""));
+    Path output = findExistingAncestor(FileAccess.resolveRealPath(location).resolveSibling(""));
     Path data = findExistingAncestor(dataDirectory);
     if (!Files.getAttribute(output, "unix:dev").equals(Files.getAttribute(data, "unix:dev"))) {
       return;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.storage.disk.FileDisk;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +21,14 @@ class DiskReserveTest {
             () -> reserve.runWrite(byteCount, () -> reserve.runWrite(byteCount, () -> 1)))
         .hasMessageContaining("beyond the reserve");
     assertThat(reserve.runWrite(byteCount, () -> 1)).isOne();
+  }
+
+  @Test
+  void followsALinkThatIsTheOutputItself() throws Exception {
+    Path link = Files.createSymbolicLink(directory.resolve("out"), Path.of("/proc/sys"));
+
+    assertThat(new DiskReserve(directory, link.toString()).runWrite(Long.MAX_VALUE, () -> 1))
+        .isOne();
   }
 
   @Test
