@@ -38,6 +38,14 @@ def test_an_index_that_may_hold_ids_needs_columns(edges):
         stagger.pagerank(edges)
 
 
+@pytest.mark.xfail(strict=True, reason="a unique index looks like row labels")
+def test_a_unique_index_of_sources_needs_columns():
+    tree = pd.DataFrame({"child": [1, 2, 3], "parent": [0, 0, 1], "depth": [1, 1, 2]})
+
+    with pytest.raises(stagger.StaggerError, match="columns="):
+        stagger.pagerank(tree.set_index("child"))
+
+
 def test_one_id_column_may_have_fractions_beside_integer_weights():
     edges = pd.DataFrame({"src": [0.5, 0.5], "dst": [1, 2], "weight": [1, 3]})
 

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The syntax of a list, a call or another text format never becomes a vertex. */
 class SyntaxInIdsTest {
@@ -209,6 +210,31 @@ class SyntaxInIdsTest {
       })
   void anIdMayHaveASeparator(String row) {
     assertThat(readEdges("input", "src\tdst\n" + repeatRow(row), Map.of())).hasSize(20);
+  }
+
+  @Test
+  @ExpectedToFail("a pair of words is read as one id, like Paris,Texas")
+  void aListOfTwoWordsIsNoId() {
+    String text = "src\tdst\n" + repeatRow("ann@\tbob,eve");
+
+    assertThatThrownBy(() -> readEdges("input", text, Map.of()))
+        .hasMessageContaining("--target-separator");
+  }
+
+  @Test
+  @ExpectedToFail("word sources above integer rows are read as comments")
+  void anLglFileWithWordSourcesIsRefused() {
+    String text = "# ann\n" + repeatRow("@ 5") + "# bob\n1 2\n";
+
+    assertThatThrownBy(() -> readEdges("input", text, Map.of())).hasMessageContaining("LGL");
+  }
+
+  @Test
+  @ExpectedToFail("the weight is read as a port")
+  void theWeightOfAnAddressIsNoPartOfItsId() {
+    String text = repeatRow("10.0.0.@ 10.0.0.2:5 10.0.0.3:1");
+
+    assertThatThrownBy(() -> readEdges("input", text, ADJACENCY)).hasMessageContaining("plain id");
   }
 
   /** Returns 20 lines, in which {@code @} is the number of the line. */

@@ -6,9 +6,11 @@ import io.stagger.formats.location.ShardManifests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A location must name the same directory on all hosts, whatever their wildcards and links do. */
 class LocationMeaningScenarioTest extends ShardScenario {
@@ -59,6 +61,19 @@ class LocationMeaningScenarioTest extends ShardScenario {
     Files.createDirectory(getPath(2, "current"));
 
     assertCompletes("/current");
+  }
+
+  @Test
+  @ExpectedToFail("a count needs one link target, and 'any' needs files from after the removal")
+  void shardsBehindDifferingLinksCanBeReadAfterARemoval() throws IOException {
+    for (int host = 0; host < 2; host++) {
+      writeShard(host, "volume-%d/part-%d".formatted(host, host));
+      Files.createSymbolicLink(getPath(host, "edges"), Path.of("volume-" + host));
+    }
+    stopHost(2);
+    removeHost(2);
+
+    assertThat(List.of(runJob("/edges", 2), runJob("/edges", "any"))).contains("");
   }
 
   private void writeNight(int host, String night, String subdirectory) throws IOException {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each night is exported through the link {@code current}, which then moves to another night. */
 class MovedLinkScenarioTest extends OutputScenario {
@@ -98,6 +99,17 @@ class MovedLinkScenarioTest extends OutputScenario {
     for (int host = 0; host < 3; host++) {
       assertThat(readGeneration(host, LINKED_OUTPUT)).isEqualTo(generation);
     }
+  }
+
+  @Test
+  @ExpectedToFail("the most frequent real path identifies the export")
+  void anExportThroughMostlyOutdatedLinksLeavesTheEarlierNightItsRecord() throws IOException {
+    long firstGeneration = findRecord(FIRST_OUTPUT).orElseThrow().getGeneration();
+    setLink(2, "night-2");
+
+    exportCentroids(LINKED_OUTPUT);
+
+    assertThat(findRecord(FIRST_OUTPUT).orElseThrow().getGeneration()).isEqualTo(firstGeneration);
   }
 
   @Test
