@@ -31,11 +31,29 @@ def test_an_index_of_row_labels_is_ignored(edges, ids):
     [
         LINKS.assign(clicks=WEIGHTS).set_index("page"),
         LINKS.rename_axis("sourceId"),
+        LINKS.assign(clicks=WEIGHTS, views=WEIGHTS).groupby(["page", "link"]).sum(),
     ],
 )
 def test_an_index_that_may_hold_ids_needs_columns(edges):
     with pytest.raises(stagger.StaggerError, match=r"expected 2 columns.*columns="):
         stagger.pagerank(edges)
+
+
+def test_the_columns_of_a_dict_may_be_dicts():
+    assert_ranks(stagger.pagerank(LINKS.to_dict()), range(5), solve_ranks())
+
+
+def test_the_columns_of_a_dict_need_equal_row_labels():
+    with pytest.raises(stagger.StaggerError, match="row labels"):
+        stagger.pagerank({"src": LINKS["page"], "dst": LINKS["link"].iloc[::-1]})
+
+
+def test_pairs_may_be_numpy_dates():
+    first, second = np.datetime64("2027-01-01"), np.datetime64("2027-01-02")
+
+    ranks = stagger.pagerank([(first, second)])
+
+    assert ranks["id"].tolist() == [second, first]
 
 
 @pytest.mark.xfail(strict=True, reason="a unique index looks like row labels")

@@ -31,9 +31,7 @@ def open_table(data: Any, description: str) -> Any:
         if _is_polars(data) and is_table(data):
             return data.lazy().collect().to_arrow()
         if isinstance(data, dict):
-            return pa.table(
-                {name: convert_column(data[name], f"the column {name!r}") for name in data}
-            )
+            return _convert_columns(data)
         if isinstance(data, pa.RecordBatch):
             return pa.table(data)
         if hasattr(data, "__arrow_c_stream__") and not isinstance(data, pd.Series):
@@ -43,6 +41,20 @@ def open_table(data: Any, description: str) -> Any:
         # pandas would convert integers beside a missing value or a float to floats.
         rows = data.tolist() if isinstance(data, np.ndarray) else list(data)
         return pd.DataFrame(rows, dtype=object)
+
+
+def _convert_columns(data: dict[Any, Any]) -> Any:
+    """Return an Arrow table. A column may map row labels to values, as from `to_dict`."""
+    columns = {
+        name: pd.Series(values, dtype=object) if isinstance(values, dict) else values
+        for name, values in data.items()
+    }
+    indexes = [values.index for values in columns.values() if isinstance(values, pd.Series)]
+    if not all(index.equals(indexes[0]) for index in indexes):
+        raise ValueError("its columns have different row labels; pass a DataFrame, or lists")
+    return pa.table(
+        {name: convert_column(values, f"the column {name!r}") for name, values in columns.items()}
+    )
 
 
 def list_labels(table: Any) -> list[Any]:
@@ -65,7 +77,9 @@ def drop_row_labels(table: Any, column_count: int) -> Any:
     if isinstance(table, pd.DataFrame):
         index, names = table.index, list_index_labels(table)
         has_times = index.dtype.kind in "mM" and index.dtype not in list(table.dtypes)
-        if names and not EDGE_WORDS.search(str(names).lower()) and (has_times or index.is_unique):
+        # The keys of a `groupby` are unique too, and two of them may be the ids.
+        has_labels = has_times or (index.nlevels == 1 and index.is_unique)
+        if names and has_labels and not EDGE_WORDS.search(str(names).lower()):
             return table.reset_index(drop=True)
         return table
     # Arrow has a RangeIndex only in its metadata, and any other index as a column.
@@ -195,6 +209,10 @@ def _get_index_level(index: Any, label: Any) -> Any:
 
 def _convert_objects(values: list[Any]) -> Any:
     """Raise ValueError if the type that Arrow infers changes one of `values`."""
+    value_types = set(map(type, values)) - {type(None)}
+    if np.datetime64 in value_types:
+        # Arrow converts no NumPy scalar with a unit above seconds.
+        values = [pd.Timestamp(item) if type(item) is np.datetime64 else item for item in values]
     try:
         array = pa.array(values, from_pandas=True)
     except OverflowError:
@@ -205,7 +223,7 @@ def _convert_objects(values: list[Any]) -> Any:
         index = pd.Index([None if value is pd.NA else value for value in values])
         if index.dtype != object:
             return pa.array(index)
-    elif pa.types.is_nested(array.type) or len(set(map(type, values)) - {type(None)}) == 1:
+    elif pa.types.is_nested(array.type) or len(value_types) == 1:
         return array
     for value, converted in zip(values, array.to_pylist(), strict=True):
         # NumPy would compare an integer with a float as two floats.

@@ -2,14 +2,11 @@ package io.stagger.worker.export;
 
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.transport.proto.PublishedOutput;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The real paths in the record of an export, whose hosts may resolve its location differently.
@@ -20,8 +17,7 @@ import java.util.stream.Stream;
 record RecordPaths(String realPath, Map<String, String> realPathsByHost) {
   /**
    * Continues the first of {@code linkedOutputs} that shares hosts with {@code memberPaths}, if
-   * each of them still has the same real path. Any other export is identified by the most frequent
-   * real path, which is {@code rootPath} in a tie.
+   * each of them still has the same real path. Any other export is identified by {@code rootPath}.
    */
   static RecordPaths selectPaths(
       String rootPath, Map<String, String> memberPaths, List<PublishedOutput> linkedOutputs) {
@@ -36,13 +32,8 @@ record RecordPaths(String realPath, Map<String, String> realPathsByHost) {
         return new RecordPaths(output.getRealPath(), merged);
       }
     }
-    String commonPath =
-        Stream.concat(Stream.of(rootPath), memberPaths.values().stream().distinct().sorted())
-            .max(Comparator.comparingInt(path -> Collections.frequency(memberPaths.values(), path)))
-            .orElseThrow();
     return new RecordPaths(
-        commonPath,
-        Set.copyOf(memberPaths.values()).size() > 1 ? Map.copyOf(memberPaths) : Map.of());
+        rootPath, Set.copyOf(memberPaths.values()).size() > 1 ? Map.copyOf(memberPaths) : Map.of());
   }
 
   long computePathHash() {
