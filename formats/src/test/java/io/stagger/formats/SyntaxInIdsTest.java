@@ -128,6 +128,15 @@ class SyntaxInIdsTest {
   }
 
   @Test
+  @ExpectedToFail("a type name that recurs as an id hides the second header")
+  void aRowOfTypeNamesIsNoEdgeIfAnIdHasSuchAName() {
+    String text = "src,dst\ntext,text\nash,text\nelm,fir\n";
+
+    assertThatThrownBy(() -> readEdges("input", text, Map.of()))
+        .hasMessageContaining("looks like a header too");
+  }
+
+  @Test
   void aTypeNameThatRecursIsAnId() {
     String text = "src,dst\nString,Object\nThread,Object\n";
 

@@ -86,14 +86,14 @@ final class JsonLinesSource implements RowSource {
 
   /**
    * Returns all keys of {@code rows}, starting with those of the first row. A writer may omit a
-   * null, so a longer row replaces that one if their common keys have the same order.
+   * null, so a longer row replaces that one if it has all its keys in the same order.
    */
   private static List<String> mergeKeys(List<Map<String, @Nullable Object>> rows) {
     Set<String> firstKeys = Set.of();
     for (Map<String, @Nullable Object> values : rows) {
       Set<String> keys = values.keySet();
       if (keys.size() > firstKeys.size()
-          && listCommonKeys(keys, firstKeys).equals(listCommonKeys(firstKeys, keys))) {
+          && keys.stream().filter(firstKeys::contains).toList().equals(List.copyOf(firstKeys))) {
         firstKeys = keys;
       }
     }
@@ -101,10 +101,6 @@ final class JsonLinesSource implements RowSource {
             firstKeys.stream(), rows.stream().flatMap(values -> values.keySet().stream()))
         .distinct()
         .toList();
-  }
-
-  private static List<String> listCommonKeys(Set<String> orderedKeys, Set<String> otherKeys) {
-    return orderedKeys.stream().filter(otherKeys::contains).toList();
   }
 
   @Override

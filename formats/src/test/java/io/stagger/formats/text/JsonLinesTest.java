@@ -94,6 +94,15 @@ class JsonLinesTest {
   }
 
   @Test
+  void anUnrelatedRowDoesNotTakeTheFirstColumns() {
+    String text = "{\"page\": 1, \"link\": 0}\n{\"status\": 404, \"code\": 7, \"retry\": 1}\n";
+    var options = Map.of("columns", "1,2", "max-bad-rows", "1");
+
+    assertThat(TestFiles.readEdges(createJsonFile(text), RowShape.EDGE, options, 100))
+        .containsExactly("1|0");
+  }
+
+  @Test
   void aLongerRowDoesNotReorderEarlierKeys() {
     String text = "{\"page\": 1, \"link\": 0}\n{\"link\": 3, \"rel\": 9, \"page\": 2}\n";
 
