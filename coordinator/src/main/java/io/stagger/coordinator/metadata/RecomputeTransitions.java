@@ -15,6 +15,7 @@ import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageKind;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,10 @@ public final class RecomputeTransitions {
 
   private JobRecord.Builder repeatStages(JobRecord job, int firstIndex, boolean hasNewDataset) {
     JobRecord.Builder next = resetStages(job, firstIndex, hasNewDataset);
-    if (job.getEarlierStagesCount() == 0) {
+    // Stages that only await a round are the better fallback, since the earlier ones may be lost.
+    if (job.getEarlierStagesCount() == 0
+        || (state.getMetadataVersion() >= 2 && hasRepeatedStages(job))) {
+      next.clearEarlierStages();
       job.getStagesList().forEach(stage -> next.addEarlierStages(stage.toBuilder().clearAttempt()));
     }
     if (state.getMetadataVersion() >= 2 && hasWarmStartHint(job.getSpec())) {
@@ -72,6 +76,12 @@ public final class RecomputeTransitions {
       skipEmptyJoin(next);
     }
     return next;
+  }
+
+  private static boolean hasRepeatedStages(JobRecord job) {
+    return IntStream.range(0, job.getEarlierStagesCount())
+        .allMatch(
+            index -> job.getStages(index).hasResult() || !job.getEarlierStages(index).hasResult());
   }
 
   private static boolean hasWarmStartHint(JobSpec spec) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
@@ -59,6 +60,28 @@ class RecomputeToleranceScenarioTest extends RecomputeScenario {
     assertThat(getJob(jobId).getFailure().getMessage()).isEmpty();
     assertThat(getJob(jobId).getWaitReason()).contains("can certify only");
     cluster.listWorkers().forEach(NodeSlot::startIfStopped);
+    assertJobCompletes(jobId);
+  }
+
+  @Test
+  void aSecondOutageKeepsTheImportThatHasReplacedALostOne() throws IOException {
+    String jobId = awaitIteration(workload.createSpec());
+    var survivors = cluster.listWorkers().subList(0, 2);
+    var replaced = cluster.listWorkers().subList(2, WORKER_COUNT);
+    for (var worker : replaced) {
+      worker.losePower();
+      worker.replaceDisk(new SimulatedDisk());
+    }
+    runUntil(() -> getRecord(jobId).getEarlierStagesCount() > 0);
+    runUntil(() -> getRecord(jobId).getStages(0).hasResult());
+
+    changeInput();
+    survivors.forEach(NodeSlot::losePower);
+    replaced.forEach(NodeSlot::startIfStopped);
+    setSlowdown(1);
+    simulator.runFor(Duration.ofSeconds(30));
+    survivors.forEach(NodeSlot::startIfStopped);
+
     assertJobCompletes(jobId);
   }
 
