@@ -30,13 +30,13 @@ A third independent tester (model) left one machine's link at the earlier night.
 | Trigger | Cause | Fix |
 |---|---|---|
 | After such an export, deleting night 1 by its real path removed night 2. | A worker followed the record's paths, whatever the user had named. | It resolves only the named path. The request's real path is gone. |
-| Night 1's real path gave night 2's centroids. | The outdated host's path named night 2's record, and the highest generation won. If that host was the root, night 2 took over the record. | A record's own real path goes ahead of another's path on one host. The most frequent real path identifies an export. |
-| With the link moved to an empty night on two machines, `output delete current/clusters` removed night 1 from all three. | The first confirming answer sufficed. | Every answering host with a part must confirm. |
+| Night 1's real path gave night 2's centroids. | The outdated host's path named night 2's record, and the highest generation won. | A record's own real path goes ahead of another's path on one host. |
+| With the link moved to an empty night on two machines, `output delete current/clusters` removed night 1 from all three. | The first confirming answer sufficed. | Every answering host with a part must confirm, unless the record is deleted already: a link that is the output itself then dangles, and a repeat was refused. |
 
-Refusing such an export was rejected: it looks the same as one machine whose disk was replaced behind a link.
+Identifying an export by its most frequent real path was tried and undone. A fourth independent tester (model) added three machines with another link to two, and the replaced generation stayed current. Refusing such an export was rejected: it looks the same as one machine whose disk was replaced behind a link.
 
-**Remains, by reading.** If most machines miss the move, or the root of two does, the export takes over the earlier night's record, as in a15f75d7. With another target on each machine, a deletion by one machine's real path withdraws the record, and leaves the other machines' directories without naming them.
+**Remains.** If the export's root misses the move, the export takes over the earlier night's record, as in a15f75d7. With another target on each machine, a deletion by one machine's real path withdraws the record, and leaves the other machines' directories without naming them. So does a deletion after one machine's directory was moved behind a link.
 
 **Cost.** A lookup or deletion through a link needs a worker, and takes one round trip. While a worker is silent, a deletion takes 2 s more, and so does a lookup that no other worker confirms. Two control messages are new.
 
-**Tests.** Twelve tests of `MovedLinkScenarioTest`, `OutputDeletionScenarioTest.aDeletionFollowsEachMachinesLink` and `.anEarlierGenerationThatAHostHasKeptIsRemovedToo` failed before.
+**Tests.** Twelve tests of `MovedLinkScenarioTest`, `OutputDeletionScenarioTest.aRepeatedDeletionOfALinkReachesAHostThatWasDown`, `.aDeletionFollowsEachMachinesLink` and `.anEarlierGenerationThatAHostHasKeptIsRemovedToo` failed before.

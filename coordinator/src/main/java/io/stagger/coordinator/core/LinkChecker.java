@@ -60,7 +60,14 @@ final class LinkChecker {
    * answering host that has a part.
    */
   void checkDeletion(Match match, CompletableFuture<?> reply, Runnable onSuccess) {
-    checkLink(match, _ -> true, match.output().getPartHostsList(), reply, onSuccess);
+    // After a deletion, a link that is the output itself leads nowhere on the hosts that were up.
+    PublishedOutput output = match.output();
+    checkLink(
+        match,
+        _ -> true,
+        output.getIsDeleted() ? List.of() : output.getPartHostsList(),
+        reply,
+        onSuccess);
   }
 
   private void checkLink(

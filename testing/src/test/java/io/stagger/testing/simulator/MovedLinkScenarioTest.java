@@ -84,7 +84,7 @@ class MovedLinkScenarioTest extends OutputScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
+  @ValueSource(ints = {1, 2})
   void anExportThroughOneOutdatedLinkLeavesTheEarlierNightItsRecord(int outdatedHost)
       throws IOException {
     long firstGeneration = findRecord(FIRST_OUTPUT).orElseThrow().getGeneration();
@@ -102,10 +102,11 @@ class MovedLinkScenarioTest extends OutputScenario {
   }
 
   @Test
-  @ExpectedToFail("the most frequent real path identifies the export")
-  void anExportThroughMostlyOutdatedLinksLeavesTheEarlierNightItsRecord() throws IOException {
+  @ExpectedToFail("the real path on the root identifies the export")
+  void anExportFromAnOutdatedRootLeavesTheEarlierNightItsRecord() throws IOException {
     long firstGeneration = findRecord(FIRST_OUTPUT).orElseThrow().getGeneration();
-    setLink(2, "night-2");
+    setLink("night-2");
+    setLink(0, "night-1");
 
     exportCentroids(LINKED_OUTPUT);
 

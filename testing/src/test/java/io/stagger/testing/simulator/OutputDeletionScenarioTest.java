@@ -38,6 +38,22 @@ class OutputDeletionScenarioTest extends OutputScenario {
   }
 
   @Test
+  void aRepeatedDeletionOfALinkReachesAHostThatWasDown() throws IOException {
+    for (int host = 0; host < 3; host++) {
+      Path target = Files.createDirectory(getPath(host, "target"));
+      Files.createSymbolicLink(getPath(host, "link"), target.getFileName());
+    }
+    exportJob(awaitEnd(submitJob(workload.createSpec())).getId(), "link");
+    stopWorkers(2);
+    deleteOutput("link");
+    restartOnly(0, 1, 2);
+
+    assertThat(deleteOutput("link")).isEmpty();
+
+    assertThat(getPath(2, "target")).doesNotExist();
+  }
+
+  @Test
   void aDeletionFollowsEachMachinesLink() throws IOException {
     for (int host = 0; host < 3; host++) {
       Path target = Files.createDirectory(getPath(host, "disk-" + host));
