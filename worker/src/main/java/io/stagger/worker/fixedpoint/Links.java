@@ -77,6 +77,11 @@ final class Links {
     balance = 0;
   }
 
+  /** Replaces the description of the current epoch, which a worker that joins later gets. */
+  void amendEpoch(Epoch amended) {
+    epoch = amended;
+  }
+
   void resetSlot(int slot) {
     sentEpochIds[slot] = -1;
     roundTrips.resetSlot(slot);
