@@ -39,7 +39,7 @@ final class BackgroundWrite extends RemoteWrite {
     scheduler.addOutgoing(this);
   }
 
-  /** The receiver cannot tell a pause from a loss, so it repeats its requests only on an offer. */
+  /** The receiver cannot tell a pause from a loss, so it probes only on an offer. */
   @Override
   void retransmit() {
     channel.sendOffer(block, /* isBackground= */ true);

@@ -83,7 +83,7 @@ final class ClientEndpoint {
     RemoteTransfer<?> transfer = transfers.get(channel);
     if (transfer != null) {
       deliverReply(transfer, message, payload);
-    } else if (message.getKind() == Kind.FETCH) {
+    } else if (message.getKind() == Kind.FETCH || message.getKind() == Kind.PROBE) {
       channel.sendSignal(Kind.ABORT);
     }
   }

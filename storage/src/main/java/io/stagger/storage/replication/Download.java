@@ -2,6 +2,7 @@ package io.stagger.storage.replication;
 
 import static io.stagger.storage.replication.TransferChannel.CHUNK_BYTES;
 
+import io.stagger.storage.proto.StorageMessage;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.runtime.TaskPool;
 import java.io.IOException;
@@ -26,7 +27,7 @@ final class Download<R> {
   static final int MAX_WINDOW_CHUNKS = 2;
 
   private final TaskPool ioPool;
-  private final TransferChannel channel;
+  private final ChunkRequester requester;
   private final BlockRef block;
   private final BlockSink<R> sink;
   private final IntSupplier windowChunks;
@@ -47,7 +48,7 @@ final class Download<R> {
 
   Download(
       TaskPool ioPool,
-      TransferChannel channel,
+      ChunkRequester requester,
       BlockRef block,
       BlockSink<R> sink,
       IntSupplier windowChunks,
@@ -55,7 +56,7 @@ final class Download<R> {
       Consumer<R> onResult,
       Consumer<Throwable> onFailure) {
     this.ioPool = ioPool;
-    this.channel = channel;
+    this.requester = requester;
     this.block = block;
     this.sink = sink;
     this.windowChunks = windowChunks;
@@ -94,10 +95,22 @@ final class Download<R> {
     return true;
   }
 
+  void probeForLoss() {
+    if (receivedCount < requestedCount) {
+      requester.sendProbe();
+    }
+  }
+
+  void handleProbeReply(StorageMessage reply) {
+    if (requester.followsAllRequests(reply)) {
+      repeatRequests();
+    }
+  }
+
   void repeatRequests() {
     for (long index = receivedCount; index < requestedCount; index++) {
       if (!reorderedChunks.containsKey(index)) {
-        channel.sendFetch(block, index * CHUNK_BYTES);
+        requester.requestChunk(block, index * CHUNK_BYTES);
       }
     }
   }
@@ -114,7 +127,7 @@ final class Download<R> {
     int window = windowChunks.getAsInt();
     long requestLimit = Math.min(writtenCount + window, receivedCount + inFlightChunks.getAsInt());
     while (requestedCount < Math.min(chunkCount, requestLimit)) {
-      channel.sendFetch(block, requestedCount++ * CHUNK_BYTES);
+      requester.requestChunk(block, requestedCount++ * CHUNK_BYTES);
     }
     // The sink writes one half of the window while the other half arrives.
     boolean isBatchReady = consecutiveChunks.size() >= window / 2 || receivedCount == chunkCount;

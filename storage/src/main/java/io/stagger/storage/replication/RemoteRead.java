@@ -19,6 +19,7 @@ final class RemoteRead<R> extends RemoteTransfer<R> {
   private final TaskPool ioPool;
   private final BlockRef expected;
   private final Function<BlockRef, BlockSink<R>> sinkFactory;
+  private final ChunkRequester requester;
   private @Nullable Download<R> download;
 
   RemoteRead(
@@ -32,27 +33,39 @@ final class RemoteRead<R> extends RemoteTransfer<R> {
     this.ioPool = ioPool;
     this.expected = expected.toBuilder().clearHolders().build();
     this.sinkFactory = sinkFactory;
+    requester = new ChunkRequester(channel);
   }
 
   @Override
   void sendFirstMessage() {
-    channel.sendFetch(expected, 0);
+    requester.requestChunk(expected, 0);
   }
 
   @Override
   void retransmit() {
     if (download == null) {
-      sendFirstMessage();
+      requester.sendProbe();
     } else {
-      download.repeatRequests();
+      download.probeForLoss();
     }
   }
 
   @Override
   void handleMessage(StorageMessage message, ByteBuffer payload) {
+    if (message.getKind() == Kind.CHUNK) {
+      handleChunk(message, payload);
+    } else if (message.getKind() == Kind.PROBE_REPLY) {
+      if (download != null) {
+        download.handleProbeReply(message);
+      } else if (requester.followsAllRequests(message)) {
+        sendFirstMessage();
+      }
+    }
+  }
+
+  private void handleChunk(StorageMessage message, ByteBuffer payload) {
     BlockRef block = message.getBlock();
-    if (message.getKind() != Kind.CHUNK
-        || !BlockFormat.satisfiesReference(block, expected)
+    if (!BlockFormat.satisfiesReference(block, expected)
         || block.getLength() > BlockClient.MAX_BLOCK_BYTES) {
       return;
     }
@@ -61,7 +74,7 @@ final class RemoteRead<R> extends RemoteTransfer<R> {
       download =
           new Download<>(
               ioPool,
-              channel,
+              requester,
               block,
               sinkFactory.apply(block),
               () -> Download.MAX_WINDOW_CHUNKS,

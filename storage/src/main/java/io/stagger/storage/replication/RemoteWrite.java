@@ -39,11 +39,14 @@ sealed class RemoteWrite extends RemoteTransfer<BlockRef> permits BackgroundWrit
 
   @Override
   void handleMessage(StorageMessage message, ByteBuffer payload) {
-    if (message.getKind() == Kind.FETCH) {
-      serveChunk(message.getOffset());
-    } else if (message.getKind() == Kind.STORED) {
-      isAcknowledged = true;
-      listener.handleSuccess(this, block);
+    switch (message.getKind()) {
+      case FETCH -> serveChunk(message.getOffset());
+      case PROBE -> channel.sendProbe(Kind.PROBE_REPLY, message.getRequestCount());
+      case STORED -> {
+        isAcknowledged = true;
+        listener.handleSuccess(this, block);
+      }
+      default -> {}
     }
   }
 

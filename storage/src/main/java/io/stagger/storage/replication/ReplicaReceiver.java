@@ -47,7 +47,7 @@ final class ReplicaReceiver {
     if (running != null) {
       if (running.isBackground) {
         running.idleTicks = 0;
-        running.download.repeatRequests();
+        running.download.probeForLoss();
       }
       return;
     }
@@ -78,6 +78,13 @@ final class ReplicaReceiver {
     IncomingBlock transfer = transfers.get(channel);
     if (transfer != null && transfer.download.addChunk(offset, chunk)) {
       transfer.idleTicks = 0;
+    }
+  }
+
+  void handleProbeReply(TransferChannel channel, StorageMessage reply) {
+    IncomingBlock transfer = transfers.get(channel);
+    if (transfer != null) {
+      transfer.download.handleProbeReply(reply);
     }
   }
 
@@ -119,7 +126,7 @@ final class ReplicaReceiver {
         abortTransfer(transfer.channel);
         transfer.channel.sendAbort("The transfer timed out on the receiving worker");
       } else if (!transfer.isBackground && Ticker.isRetransmissionDue(transfer.idleTicks)) {
-        transfer.download.repeatRequests();
+        transfer.download.probeForLoss();
       }
     }
     return !transfers.isEmpty();
@@ -137,7 +144,7 @@ final class ReplicaReceiver {
       download =
           new Download<>(
               ioPool,
-              channel,
+              new ChunkRequester(channel),
               block,
               new FileSink(blocks, block),
               ReplicaReceiver.this::getWindowChunks,

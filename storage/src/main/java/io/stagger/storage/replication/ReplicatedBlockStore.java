@@ -293,6 +293,8 @@ public final class ReplicatedBlockStore implements BlockStore {
       case ABORT -> replicaReceiver.abortTransfer(channel);
       case FETCH -> chunkServer.handleFetch(channel, message.getBlock(), message.getOffset());
       case PING -> channel.sendSignal(StorageMessage.Kind.PONG);
+      case PROBE -> channel.sendProbe(StorageMessage.Kind.PROBE_REPLY, message.getRequestCount());
+      case PROBE_REPLY -> replicaReceiver.handleProbeReply(channel, message);
       case STORED, PONG, BACKLOG, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }

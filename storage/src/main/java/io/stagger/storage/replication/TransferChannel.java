@@ -40,6 +40,10 @@ record TransferChannel(Network network, Peer peer, long transferId, boolean isCl
         createMessage(Kind.FETCH).setBlock(block).setOffset(offset), ByteBuffer.allocate(0));
   }
 
+  void sendProbe(Kind kind, long requestCount) {
+    sendMessage(createMessage(kind).setRequestCount(requestCount), ByteBuffer.allocate(0));
+  }
+
   /** Sends a CHUNK or OFFER with the chunk of {@code content} at {@code offset}, if any. */
   void sendContent(Kind kind, BlockRef block, MemorySegment content, long offset) {
     if (offset < 0 || offset > content.byteSize()) {

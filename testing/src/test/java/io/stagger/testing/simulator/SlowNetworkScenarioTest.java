@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every link has 20 Mbit/s. */
 class SlowNetworkScenarioTest extends CoordinatorScenario {
@@ -19,9 +18,6 @@ class SlowNetworkScenarioTest extends CoordinatorScenario {
   private static final int BLOCK_COUNT = 2;
 
   @Test
-  @ExpectedToFail(
-      value = "a repeated request queues its chunk again",
-      withExceptions = AssertionError.class)
   void blocksTakeAtMostTwiceTheTimeOfTheirBytes() {
     startCluster(2, 1L << 32);
     long leaseId = client.call(ClusterService::openUpload);
