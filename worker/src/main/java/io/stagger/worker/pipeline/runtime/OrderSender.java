@@ -49,13 +49,11 @@ final class OrderSender {
   void sendOrders(Collection<SlotQueue> queues) {
     Map<Orders, List<Integer>> slotsByUpdate = new LinkedHashMap<>();
     for (SlotQueue queue : queues) {
-      if (queue.needsLocations || queue.hasOrders()) {
-        Orders update = takeUpdate(queue);
-        if (update.getSerializedSize() < MIN_SHARED_UPDATE_BYTES) {
-          queue.orders.mergeFrom(update);
-        } else {
-          slotsByUpdate.computeIfAbsent(update, _ -> new ArrayList<>()).add(queue.slot);
-        }
+      Orders update = takeUpdate(queue);
+      if (update.getSerializedSize() < MIN_SHARED_UPDATE_BYTES) {
+        queue.orders.mergeFrom(update);
+      } else {
+        slotsByUpdate.computeIfAbsent(update, _ -> new ArrayList<>()).add(queue.slot);
       }
     }
     // Links keep the order of messages, so each update precedes the tasks that need it.
@@ -88,7 +86,6 @@ final class OrderSender {
     }
     queue.sentResultCount = chain.getResultCount();
     queue.sentLocationCount = locationLog.size();
-    queue.needsLocations = false;
     return update.build();
   }
 

@@ -26,7 +26,9 @@ import io.stagger.worker.stage.StageControl;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,11 @@ public final class PipelineNode implements FailureDetector.Listener {
   /** A scheduler that starts a phase is silent for a time that grows with its task count. */
   private static final Duration SILENCE_PER_WORKER = Duration.ofMillis(4);
 
+  /** Each further worker that is falsely suspected adds {@link #OVERLOAD_DELAY_STEP}. */
+  private static final int MAX_PAUSED_WORKER_COUNT = 2;
+
+  private static final Duration OVERLOAD_DELAY_STEP = Duration.ofMillis(500);
+
   /** The progress that remains after each phase, since their number is not known. */
   private static final double REMAINING_FRACTION = 0.7;
 
@@ -83,6 +90,8 @@ public final class PipelineNode implements FailureDetector.Listener {
   private final TaskQueue queue;
   private final OutputCopier copier;
   private final long startNanos;
+  private final Set<Integer> lateWorkers = new HashSet<>();
+  private long overloadDelayNanos;
   private @Nullable Scheduler scheduler;
   private int[] successors = {};
   private int term;
@@ -194,8 +203,8 @@ public final class PipelineNode implements FailureDetector.Listener {
     Duration age = Duration.ofNanos(services.loop.nanoTime() - startNanos);
     Duration silence = Duration.ofNanos(SILENCE_PER_WORKER.toNanos() * topology.getWorkerCount());
     // With second copies of the outputs, a suspicion repeats almost nothing.
-    services.detector.setQueueDelay(
-        usesReplicas ? silence : silence.plusNanos(age.toNanos() / AGE_DIVISOR));
+    long delayNanos = silence.toNanos() + (usesReplicas ? 0 : age.toNanos() / AGE_DIVISOR);
+    services.detector.setQueueDelay(Duration.ofNanos(delayNanos + overloadDelayNanos));
     // The first phase exchanges nothing, so its end has time for the handshakes.
     if (chain.getStepCount() == 1
         && age.compareTo(REQUEST_DELAY) > 0
@@ -220,8 +229,21 @@ public final class PipelineNode implements FailureDetector.Listener {
 
   @Override
   public void onSuspicionChanged(int worker) {
+    if (services.detector.isResponsive(worker)) {
+      recordFalseSuspicion(worker);
+    }
     if (scheduler != null) {
       scheduler.scheduleReview();
+    }
+  }
+
+  /**
+   * Late answers from several workers indicate overload, which recomputing their outputs would
+   * increase. Each worker counts once, so that the repeated pauses of one stay cheap.
+   */
+  private void recordFalseSuspicion(int worker) {
+    if (lateWorkers.add(worker) && lateWorkers.size() > MAX_PAUSED_WORKER_COUNT) {
+      overloadDelayNanos += OVERLOAD_DELAY_STEP.toNanos();
     }
   }
 

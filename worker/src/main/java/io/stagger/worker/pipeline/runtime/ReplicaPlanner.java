@@ -122,7 +122,7 @@ final class ReplicaPlanner {
       if (!worker.getFailureDomain().equals(topology.getWorker(source).getFailureDomain())
           && byteCount <= worker.getMemoryBytes() / MEMORY_DIVISOR) {
         pendingCopies.put(key, new PendingCopy(source, target, outputs.countReleasedOutputs()));
-        target.orders.addCopies(
+        target.addCopy(
             CopyOrder.newBuilder()
                 .setReport(report)
                 .addAllOutputs(sizes.stream().map(OutputSize::getOutput).toList()));

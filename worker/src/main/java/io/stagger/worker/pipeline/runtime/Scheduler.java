@@ -21,10 +21,10 @@ import io.stagger.worker.stage.StageControl;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,6 +63,9 @@ final class Scheduler {
   private static final Duration BALANCE_INTERVAL = Duration.ofMillis(5);
   private static final Duration BALANCE_INTERVAL_PER_SLOT = Duration.ofNanos(100_000);
 
+  /** With more workers for each of its threads, the scheduler needs their time and memory. */
+  private static final int MAX_WORKERS_PER_SHARED_THREAD = 100;
+
   private final Services services;
   private final Topology topology;
   private final StepChain chain;
@@ -73,8 +76,11 @@ final class Scheduler {
   /** The live slots. */
   private final Map<Integer, SlotQueue> queues = new TreeMap<>();
 
+  private final Map<Long, Integer> slotsByIncarnation = new HashMap<>();
+  private final QueueIndex queueIndex = new QueueIndex();
+
   /** The needed tasks that are on no queue. */
-  private final List<TaskKey> unassignedTasks = new ArrayList<>();
+  private final Set<TaskKey> unassignedTasks = new LinkedHashSet<>();
 
   private final Map<TaskKey, Long> unreadableSinceNanos = new HashMap<>();
 
@@ -121,7 +127,8 @@ final class Scheduler {
   }
 
   void onSlotLost(int slot) {
-    queues.remove(slot);
+    Optional.ofNullable(queues.remove(slot)).ifPresent(queueIndex::removeQueue);
+    slotsByIncarnation.values().remove(slot);
     for (int phase = 0; phase < lineage.getPhaseCount(); phase++) {
       lineage.getOutputs(phase).removeHolder(slot);
     }
@@ -158,8 +165,9 @@ final class Scheduler {
   }
 
   private void addQueue(int slot, boolean collectsInventory) {
-    SlotQueue queue = new SlotQueue(slot, topology.getWorker(slot).getThreadCount());
+    SlotQueue queue = new SlotQueue(slot, topology.getWorker(slot).getThreadCount(), queueIndex);
     queues.put(slot, queue);
+    slotsByIncarnation.put(topology.getWorker(slot).getIncarnation(), slot);
     queue.hasInventory = !collectsInventory;
     if (collectsInventory) {
       services.sender.accept(
@@ -192,7 +200,7 @@ final class Scheduler {
 
   private void applyInventory(SlotQueue queue, Inventory inventory) {
     queue.hasInventory = true;
-    queue.needsLocations = true;
+    queue.requestUpdate();
     queue.sentResultCount = inventory.getResultCount();
     for (TaskReport report : inventory.getReportsList()) {
       if (lineage.getOutputs(report.getPhase()).getUnavailableTasks().get(report.getTask())) {
@@ -220,8 +228,7 @@ final class Scheduler {
         replicas.orderCopy(key, listUsableQueues());
       }
       // A holder may have been lost during the write.
-      needsReview |=
-          report.getBlocksCount() > 0 && !hasLiveHolders(report, listLiveIncarnations(), 1);
+      needsReview |= !hasLiveHolders(report, 1);
       if (key.phase() < lineage.getPhaseCount() - 1
           && lineage.getNeededTasks(key.phase()).isEmpty()) {
         queues
@@ -237,12 +244,12 @@ final class Scheduler {
     SlotQueue.Entry entry = queue.removeTask(key, nowNanos);
     if (entry != null) {
       balancer.recordTask(queue, entry.task, queues.get(entry.task.holderSlot()), times);
-      queues.values().forEach(other -> other.cancelTask(key, nowNanos));
+      queueIndex.listQueues(key).forEach(other -> other.cancelTask(key, nowNanos));
     }
   }
 
   private void applyLoss(SlotQueue reporter, LostOutputs lost) {
-    reporter.needsLocations = true;
+    reporter.requestUpdate();
     for (TaskRef task : lost.getTasksList()) {
       PhaseOutputs outputs = lineage.getOutputs(task.getPhase());
       if (outputs.getSlot(task.getTask()) == lost.getSlot()) {
@@ -268,14 +275,14 @@ final class Scheduler {
     while (!deferredEvents.isEmpty()) {
       deferredEvents.remove().run();
     }
-    if (queues.values().stream().anyMatch(queue -> !queue.hasInventory && isAwaited(queue))) {
+    if (awaitsInventories()) {
       return;
     }
     if (needsReview) {
       reviewTasks();
     }
     assignTasks();
-    orderSender.sendOrders(queues.values());
+    orderSender.sendOrders(queueIndex.takeChangedQueues());
     if (lineage.getNeededTasks(lineage.getPhaseCount() - 1).isEmpty()) {
       endPhase();
     } else if (!isBalanceScheduled) {
@@ -287,8 +294,10 @@ final class Scheduler {
   }
 
   /** The first assignment waits for the inventories, so that it repeats no finished task. */
-  private boolean isAwaited(SlotQueue queue) {
-    return services.detector.isResponsive(queue.slot) && !hasAssigned;
+  private boolean awaitsInventories() {
+    return !hasAssigned
+        && queues.values().stream()
+            .anyMatch(queue -> !queue.hasInventory && services.detector.isResponsive(queue.slot));
   }
 
   private void addPhases() {
@@ -307,7 +316,6 @@ final class Scheduler {
   private void reviewTasks() {
     needsReview = false;
     hasAssigned = true;
-    Set<Long> incarnations = listLiveIncarnations();
     for (int phase = 0; phase < lineage.getPhaseCount(); phase++) {
       PhaseOutputs outputs = lineage.getOutputs(phase);
       for (int task = 0; task < outputs.getTaskCount(); task++) {
@@ -315,7 +323,7 @@ final class Scheduler {
         outputs.setAvailable(
             task,
             report != null
-                && hasLiveHolders(report, incarnations, 1)
+                && hasLiveHolders(report, 1)
                 && outputs.selectHolder(task, services.detector::isResponsive));
       }
     }
@@ -336,7 +344,9 @@ final class Scheduler {
       if (isResponsive) {
         assignedTasks.addAll(queue.storingTasks);
       }
-      queue.needsLocations |= !queue.entries.isEmpty();
+      if (!queue.entries.isEmpty()) {
+        queue.requestUpdate();
+      }
     }
     unassignedTasks.clear();
     for (int phase = 0; phase < lineage.getPhaseCount(); phase++) {
@@ -346,7 +356,7 @@ final class Scheduler {
         }
       }
     }
-    unreadableSinceNanos.keySet().retainAll(new HashSet<>(unassignedTasks));
+    unreadableSinceNanos.keySet().retainAll(unassignedTasks);
     replicas.reviewCopies(listUsableQueues());
   }
 
@@ -440,8 +450,14 @@ final class Scheduler {
 
   private List<SlotQueue> listUsableQueues() {
     return queues.values().stream()
-        .filter(queue -> canRunTasks(queue) && !isLeaving(queue))
+        .filter(queue -> canRunTasks(queue) && !isLeaving(queue) && !isDedicated(queue))
         .toList();
+  }
+
+  /** A dedicated scheduler runs only the tasks that no other worker can. */
+  private boolean isDedicated(SlotQueue queue) {
+    return queue.slot == topology.getLocalWorker()
+        && queues.size() > MAX_WORKERS_PER_SHARED_THREAD * queue.threadCount;
   }
 
   private boolean canRunTasks(SlotQueue queue) {
@@ -488,10 +504,9 @@ final class Scheduler {
         () -> {
           int index = lineage.getPhaseCount() - 1;
           PhaseOutputs outputs = lineage.getOutputs(index);
-          Set<Long> incarnations = listLiveIncarnations();
           int[] tasks =
               listReports(index).stream()
-                  .filter(report -> !hasLiveHolders(report, incarnations, 2))
+                  .filter(report -> !hasLiveHolders(report, 2))
                   .mapToInt(TaskReport::getTask)
                   .toArray();
           if (!isClosed && tasks.length == 0 && ++rejectionCount > 1) {
@@ -511,16 +526,12 @@ final class Scheduler {
         .toList();
   }
 
-  private Set<Long> listLiveIncarnations() {
-    return queues.keySet().stream()
-        .map(slot -> topology.getWorker(slot).getIncarnation())
-        .collect(Collectors.toSet());
-  }
-
-  private static boolean hasLiveHolders(TaskReport report, Set<Long> incarnations, int minCount) {
+  private boolean hasLiveHolders(TaskReport report, int minCount) {
     return report.getBlocksList().stream()
         .allMatch(entry ->
-            entry.getBlock().getHoldersList().stream().filter(incarnations::contains).count()
+            entry.getBlock().getHoldersList().stream()
+                    .filter(slotsByIncarnation::containsKey)
+                    .count()
                 >= minCount);
   }
 }

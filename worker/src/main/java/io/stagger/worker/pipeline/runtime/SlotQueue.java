@@ -1,5 +1,6 @@
 package io.stagger.worker.pipeline.runtime;
 
+import io.stagger.worker.pipeline.proto.CopyOrder;
 import io.stagger.worker.pipeline.proto.Orders;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ final class SlotQueue {
 
   final int slot;
   final int threadCount;
+  private final QueueIndex queueIndex;
   final List<Entry> entries = new ArrayList<>();
   private final Set<TaskKey> keys = new HashSet<>();
   final Set<TaskKey> storingTasks = new LinkedHashSet<>();
@@ -38,23 +40,25 @@ final class SlotQueue {
 
   int lastEndedPhase = -1;
   boolean hasInventory;
-  boolean needsLocations;
   boolean hasPartitionSlots;
   int sentResultCount;
   int sentLocationCount;
   @Nullable String spillFailure;
 
-  SlotQueue(int slot, int threadCount) {
+  SlotQueue(int slot, int threadCount, QueueIndex queueIndex) {
+    this.queueIndex = queueIndex;
     this.slot = slot;
     this.threadCount = Math.max(1, threadCount);
   }
 
-  boolean hasOrders() {
-    return orders.getAddedTasksCount()
-            + orders.getCancelledTasksCount()
-            + orders.getCopiesCount()
-            + orders.getCancelledCopiesCount()
-        > 0;
+  /** Makes the worker get the results and locations that it lacks, and its pending orders. */
+  void requestUpdate() {
+    queueIndex.markChanged(this);
+  }
+
+  void addCopy(CopyOrder.Builder order) {
+    orders.addCopies(order);
+    requestUpdate();
   }
 
   void cancelCopy(TaskKey key) {
@@ -64,6 +68,7 @@ final class SlotQueue {
       }
     }
     orders.addCancelledCopies(key.toReference());
+    requestUpdate();
   }
 
   boolean hasFreeThread() {
@@ -87,12 +92,14 @@ final class SlotQueue {
     }
     entries.add(index, new Entry(task));
     keys.add(task.key());
+    queueIndex.addRun(task.key(), this);
     markStarted(nowNanos);
   }
 
   void addTask(PlannedTask task, long nowNanos) {
     adoptTask(task, nowNanos);
     orders.addAddedTasks(task.key().toReference().toBuilder().setInputBytes(task.pieceBytes()));
+    requestUpdate();
   }
 
   /** Removes a task that the worker has ended. */
@@ -100,6 +107,7 @@ final class SlotQueue {
     if (!keys.remove(key)) {
       return null;
     }
+    queueIndex.removeRun(key, this);
     int index = 0;
     while (!entries.get(index).task.key().equals(key)) {
       index++;
@@ -120,13 +128,14 @@ final class SlotQueue {
       }
     }
     orders.addCancelledTasks(key.toReference());
+    requestUpdate();
   }
 
   /** Lost outputs of {@code phase} exist again. The wait for them was not this worker's time. */
   void resumeTasks(int phase, long nowNanos) {
     for (Entry entry : entries) {
       if (entry.task.key().phase() > phase) {
-        needsLocations = true;
+        requestUpdate();
         entry.startNanos = nowNanos;
       }
     }

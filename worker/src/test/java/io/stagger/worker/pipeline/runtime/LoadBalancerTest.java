@@ -15,7 +15,7 @@ class LoadBalancerTest {
 
   private final LoadBalancer balancer = new LoadBalancer(Duration.ofMillis(125));
   private final List<SlotQueue> queues =
-      IntStream.range(0, 250).mapToObj(slot -> new SlotQueue(slot, 4)).toList();
+      IntStream.range(0, 250).mapToObj(slot -> new SlotQueue(slot, 4, new QueueIndex())).toList();
 
   @Test
   void idleWorkersRepeatOnlyAsManyTasksAsTheHolderCanSend() {

@@ -124,6 +124,40 @@ class PipelineRuntimeTest {
   }
 
   @Test
+  void theSchedulerOfManyWorkersRunsOnlyTheSplitsThatNoOtherCanRead() {
+    int workerCount = 102;
+    PipelineScenario large = new PipelineScenario(1, workerCount, 1, 1, workerCount);
+    large.readers = task -> BitSet.valueOf(new long[] {task == 5 ? 1 : -1});
+    large.startPipeline();
+    large.verifyResult();
+
+    assertThat(large.runs.stream().filter(run -> run.slot() == 0))
+        .extracting(PipelineScenario.Run::task)
+        .containsExactly(5);
+  }
+
+  /** On overloaded cores, many workers at a time are silent for longer than the first timeout. */
+  @Test
+  void lateAnswersOfManyWorkersStopCausingRecomputation() {
+    scenario.startPipeline();
+    scenario.runUntilPhase(1);
+    pauseWorkers(4, 14);
+    scenario.runUntilPhase(3);
+    int runCount = scenario.runs.size();
+    pauseWorkers(14, WORKER_COUNT);
+    scenario.verifyResult();
+
+    assertThat(scenario.runs.subList(runCount, scenario.runs.size()))
+        .allMatch(run -> run.phase() >= 3);
+  }
+
+  private void pauseWorkers(int firstSlot, int endSlot) {
+    IntStream.range(firstSlot, endSlot).forEach(slot -> scenario.harness.getProcess(slot).pause());
+    scenario.runFor(Duration.ofSeconds(4));
+    IntStream.range(firstSlot, endSlot).forEach(slot -> scenario.harness.getProcess(slot).resume());
+  }
+
+  @Test
   void aJoinerGetsTasks() {
     scenario.startPipeline();
     scenario.runUntilPhase(1);
