@@ -61,6 +61,7 @@ public final class Leader {
   private final RepairScheduler repair;
   private final SurplusCopyPolicy surplusCopies;
   private final LeaseTracker leases;
+  private final ReplacementTransfers replacements;
   private final ViewBuilder views;
   private final ConditionWaiters waiters;
   private final OutputDeleter outputDeleter;
@@ -103,6 +104,7 @@ public final class Leader {
             settings.maxRunningJobs());
     commits = new CommitQueue(term, sessions, admission, monitor, aborter);
     leases = new LeaseTracker(term, sessions, blockClient, random);
+    replacements = new ReplacementTransfers(term, sessions, blockClient, random);
     views = new ViewBuilder(term.getState(), sessions, monitor, departures);
   }
 
@@ -290,6 +292,7 @@ public final class Leader {
     hasUnreconciledEntry = false;
     if (!stopped) {
       monitor.beginReconciliation();
+      replacements.startTransfers();
       scheduler.advanceJobs();
       commits.processRequests();
       directives.publishChanges();

@@ -5,6 +5,7 @@ import io.stagger.api.StaggerException;
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.RecomputeTransitions;
 import io.stagger.coordinator.proto.AddLeaseBlock;
 import io.stagger.coordinator.proto.CloseLease;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -100,6 +102,7 @@ final class LeaseTracker {
     }
     Usage usage = getUsage(lease);
     usage.idleTicks = 0;
+    checkReplacementKnown(lease);
     if (needsReadRecord(lease)) {
       // A download that cannot finish must not prevent the recomputation of the result.
       lease.getManifest().getEntriesList().stream()
@@ -125,6 +128,19 @@ final class LeaseTracker {
           }
         },
         onFailure);
+  }
+
+  private void checkReplacementKnown(LeaseRecord lease) {
+    ClusterState state = term.getState();
+    // A lease of the latest round names no job.
+    state.getJobs().listJobs().stream()
+        .filter(job -> job.hasLastRound() && job.getLastRound().equals(lease.getManifest()))
+        .map(job -> state.getReplacements().findReadObstacle(job.getId()))
+        .filter(Objects::nonNull)
+        .findAny()
+        .ifPresent(obstacle -> {
+          throw new StaggerException(ErrorCode.UNAVAILABLE, obstacle);
+        });
   }
 
   /**

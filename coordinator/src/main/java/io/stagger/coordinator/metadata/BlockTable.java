@@ -57,6 +57,7 @@ public final class BlockTable {
 
   private final WorkerTable workers;
   private final RestoreState restore;
+  private final ReplacementTable replacements;
   private final Map<BlockId, Block> blocks = new LinkedHashMap<>();
 
   // Derived indexes, whose order may differ between replicas.
@@ -64,7 +65,8 @@ public final class BlockTable {
   private final Set<BlockId> underReplicatedIds = new LinkedHashSet<>();
   private Consumer<BlockId> changeListener = _ -> {};
 
-  BlockTable(WorkerTable workers, RestoreState restore) {
+  BlockTable(WorkerTable workers, RestoreState restore, ReplacementTable replacements) {
+    this.replacements = replacements;
     this.restore = restore;
     this.workers = workers;
     workers.setStateListener(nodeId -> getHoldings(nodeId).blocks.forEach(this::classifyBlock));
@@ -211,7 +213,9 @@ public final class BlockTable {
 
   /** Returns whether no worker holds the block, or can have got it in a lost history. */
   public boolean isLost(BlockId id) {
-    return listHolders(id).isEmpty() && restore.listUnreportedNames().isEmpty();
+    return listHolders(id).isEmpty()
+        && restore.listUnreportedNames().isEmpty()
+        && !replacements.hasUnreadReport();
   }
 
   /** Explains to a user why a block cannot be read. */
@@ -221,6 +225,9 @@ public final class BlockTable {
       return "every copy of block %s is lost".formatted(name);
     }
     List<WorkerRecord> holders = listHolders(id);
+    if (holders.isEmpty() && restore.listUnreportedNames().isEmpty()) {
+      return "block %s may have been recomputed after the restored backup".formatted(name);
+    }
     return holders.isEmpty()
         ? "block %s can only be on %s"
             .formatted(name, RestoreState.describeUnreported(restore.listUnreportedNames()))

@@ -29,7 +29,8 @@ public final class ClusterState {
 
   private final WorkerTable workers = new WorkerTable();
   private final RestoreState restore = new RestoreState(workers);
-  private final BlockTable blocks = new BlockTable(workers, restore);
+  private final ReplacementTable replacements = new ReplacementTable(this);
+  private final BlockTable blocks = new BlockTable(workers, restore, replacements);
   private final JobTable jobs = new JobTable(blocks);
   private final Map<String, DatasetRecord> datasets = new TreeMap<>();
   private final Map<Long, LeaseRecord> leases = new TreeMap<>();
@@ -50,6 +51,7 @@ public final class ClusterState {
     snapshot.getJobsList().forEach(job -> state.jobs.putJob(job.toBuilder()));
     snapshot.getDatasetsList().forEach(state::putDataset);
     snapshot.getLeasesList().forEach(state::putLease);
+    snapshot.getReplacementsList().forEach(state.replacements::putRecord);
     state.outputs.restoreSnapshot(snapshot);
     snapshot.getBlocksList().forEach(state.blocks::restoreHolders);
     return state;
@@ -74,6 +76,7 @@ public final class ClusterState {
         .addAllJobs(jobs.listJobs())
         .addAllDatasets(datasets.values())
         .addAllLeases(leases.values())
+        .addAllReplacements(replacements.listRecords())
         .addAllBlocks(blocks.snapshotHolders())
         .build();
   }
@@ -98,6 +101,10 @@ public final class ClusterState {
 
   public RestoreState getRestore() {
     return restore;
+  }
+
+  public ReplacementTable getReplacements() {
+    return replacements;
   }
 
   public BlockTable getBlocks() {
@@ -151,6 +158,9 @@ public final class ClusterState {
   public List<BlockId> selectGarbage(List<BlockId> inventory) {
     Map<Long, Long> firstOpenSequences = new HashMap<>();
     leases.keySet().forEach(scope -> firstOpenSequences.put(scope, Long.MIN_VALUE));
+    replacements
+        .listRecords()
+        .forEach(record -> firstOpenSequences.put(record.getScope(), Long.MIN_VALUE));
     for (JobStage stage : jobs.listRunningStages()) {
       boolean iterates = stage.getKind() == StageKind.STAGE_KIND_ITERATE;
       firstOpenSequences.put(

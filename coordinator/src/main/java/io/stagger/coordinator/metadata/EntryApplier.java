@@ -65,6 +65,9 @@ public final class EntryApplier {
             recomputations.abandonRecomputation(entry.getAbandonRecomputation());
         case RECOMPUTE_RESULT ->
             reply.setJobId(recomputations.recomputeResult(entry.getRecomputeResult()));
+        case RECORD_MANIFEST_BLOCK ->
+            state.getReplacements().recordManifestBlock(entry.getRecordManifestBlock());
+        case ADOPT_REPLACEMENT -> restores.adoptReplacement(entry.getAdoptReplacement());
         case COMMIT -> commits.applyCommit(entry.getCommit());
         case ADMIT_MODEL -> commits.admitModel(entry.getAdmitModel());
         case ADMIT_RESULT -> commits.admitResult(entry.getAdmitResult());
@@ -87,6 +90,7 @@ public final class EntryApplier {
     } catch (StaggerException e) {
       reply.setErrorCode(e.getCode().name()).setErrorMessage(String.valueOf(e.getMessage()));
     }
+    state.getReplacements().removeObsoleteRecords();
     return reply.build();
   }
 

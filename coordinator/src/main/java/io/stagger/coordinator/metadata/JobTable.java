@@ -33,7 +33,11 @@ public final class JobTable {
 
   /** Returns the scope that the submission of {@code job} has allocated. */
   public static long parseScope(JobRecord job) {
-    return Long.parseLong(job.getId().substring(ID_PREFIX.length()), Character.MAX_RADIX);
+    return parseScope(job.getId());
+  }
+
+  static long parseScope(String jobId) {
+    return Long.parseLong(jobId.substring(ID_PREFIX.length()), Character.MAX_RADIX);
   }
 
   public static StaggerException createNoResultException(String jobId, String stateName) {

@@ -165,7 +165,7 @@ public final class JobTermination {
     }
   }
 
-  private void failReplacedExport(JobRecord export) {
+  void failReplacedExport(JobRecord export) {
     forceEnd(
         EndJob.newBuilder()
             .setJobId(export.getId())

@@ -14,6 +14,7 @@ import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageKind;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -241,12 +242,7 @@ public final class RecomputeTransitions {
     return dataset == null ? null : dataset.getManifest();
   }
 
-  /**
-   * Replaces the result or dataset of {@code jobId}, if it is still needed. A reader of the dataset
-   * keeps its manifest until {@link #switchDataset}. No location may get parts of two results, so
-   * the leases of a replaced result are closed, and an export that may have written to its client's
-   * staging location goes to {@code failExport}.
-   */
+  /** Replaces the result or dataset of {@code jobId}, if it is still needed. */
   static void replaceResult(
       ClusterState state, String jobId, Manifest result, Consumer<JobRecord> failExport) {
     JobRecord original = state.getJobs().findJob(jobId);
@@ -259,6 +255,21 @@ public final class RecomputeTransitions {
             .noneMatch(block -> state.getBlocks().listLiveHolders(block).isEmpty())) {
       return;
     }
+    if (state.getMetadataVersion() >= 2) {
+      state.getReplacements().recordReplacement(jobId, replaced);
+    }
+    installResult(state, original, result, failExport);
+  }
+
+  /**
+   * Gives {@code original} another result or dataset. A reader of the dataset keeps its manifest
+   * until {@link #switchDataset}. No location may get parts of two results, so the leases of a
+   * replaced result are closed, and an export that may have written to its client's staging
+   * location goes to {@code failExport}.
+   */
+  static void installResult(
+      ClusterState state, JobRecord original, Manifest result, Consumer<JobRecord> failExport) {
+    Manifest replaced = Objects.requireNonNull(findRetainedResult(state, original));
     boolean isBeforeVersion2 = state.getMetadataVersion() < 2;
     if (original.hasLastRound()) {
       JobRecord.Builder next = original.toBuilder().setLastRound(result);

@@ -70,6 +70,17 @@ public final class RestoreState {
         .toList();
   }
 
+  /** Counts the failure domains that have not reported. An unknown host counts as one. */
+  long countUnreportedDomains() {
+    return Stream.concat(
+            workers.listWorkers().stream()
+                .filter(WorkerRecord::getHasOutdatedInventory)
+                .map(worker -> worker.getInfo().getFailureDomain()),
+            hostsByUnknownDiskId.values().stream())
+        .distinct()
+        .count();
+  }
+
   /** Lists those that may have unrecorded outputs. Any worker reports the outputs of its host. */
   List<String> listUnscannedNames() {
     Set<String> hosts = hostsByUnknownDiskId.isEmpty() ? Set.of() : workers.listHosts();

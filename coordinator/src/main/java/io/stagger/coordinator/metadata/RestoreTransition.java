@@ -1,5 +1,6 @@
 package io.stagger.coordinator.metadata;
 
+import io.stagger.coordinator.proto.AdoptReplacement;
 import io.stagger.coordinator.proto.EndJob;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
@@ -47,6 +48,18 @@ final class RestoreTransition {
       RecomputeTransitions.recordPossibleReads(state);
     }
     workers.markAllUnreported();
+  }
+
+  /** Repeats a replacement of the lost history. */
+  void adoptReplacement(AdoptReplacement command) {
+    String jobId = state.getReplacements().acceptReport(command.getBlock());
+    JobRecord original = jobId == null ? null : state.getJobs().findJob(jobId);
+    if (original != null && RecomputeTransitions.findRetainedResult(state, original) != null) {
+      RecomputeTransitions.installResult(
+          state, original, command.getResult(), termination::failReplacedExport);
+      // The registrations so far have ignored the new blocks.
+      workers.markAllUnreported();
+    }
   }
 
   private void failJob(JobRecord job, String message) {

@@ -67,6 +67,7 @@ final class WorkerTransitions {
       new ExpiredHosts(workers).recordRegistration(info.getHost());
       state.getRestore().recordRegistration(registration, previous.getInfo());
     }
+    state.getReplacements().recordRegistration(registration);
     blocks.replaceInventory(info.getNodeId(), registration.getInventoryList());
   }
 

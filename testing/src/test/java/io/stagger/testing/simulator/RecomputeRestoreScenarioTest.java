@@ -2,17 +2,21 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.coordinator.metadata.ReplacementTable;
+import io.stagger.coordinator.proto.ReplacementRecord;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.testing.simulator.SimulatedConsensus.Backup;
+import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.Manifest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recomputation lies between a backup and its restore, and no disk is lost. */
 class RecomputeRestoreScenarioTest extends RecomputeScenario {
@@ -24,7 +28,6 @@ class RecomputeRestoreScenarioTest extends RecomputeScenario {
   }
 
   @Test
-  @ExpectedToFail("Only the lost metadata records that the result was replaced.")
   void aRecomputedResultKeepsTheValuesThatWereRead() {
     String jobId = submitJob(workload.createSpec());
     awaitEnd(jobId);
@@ -38,7 +41,6 @@ class RecomputeRestoreScenarioTest extends RecomputeScenario {
   }
 
   @Test
-  @ExpectedToFail("The holders have deleted the blocks that the backup names.")
   void aRecomputedResultIsReadable() {
     String jobId = submitJob(workload.createSpec());
     awaitEnd(jobId);
@@ -51,7 +53,6 @@ class RecomputeRestoreScenarioTest extends RecomputeScenario {
   }
 
   @Test
-  @ExpectedToFail("The holders have deleted the blocks that the backup names.")
   void aRecomputedDatasetAcceptsANewJob() {
     importDataset(workload.createSpec());
     Backup backup = takeBackup();
@@ -65,6 +66,42 @@ class RecomputeRestoreScenarioTest extends RecomputeScenario {
     restoreBackup(backup);
 
     assertCompletesCorrectly(submitJob(createStoredSpec(workload)));
+  }
+
+  @Test
+  void aReplacedResultIsNotServedWhileItsReplacementCanBeOnUnreportedWorkers() {
+    String jobId = submitJob(workload.createSpec());
+    awaitEnd(jobId);
+    Backup backup = takeBackup();
+    Manifest replaced = getRecord(jobId).getLastRound();
+    recomputeResult(jobId);
+    Manifest firstRead = client.readRound(jobId, false).manifest();
+    Set<String> hosts = listHolderHosts(getReplacement().getPinned()).getFirst();
+
+    restoreBackup(backup, worker -> !hosts.contains(worker.getHost()));
+    String exportId = submitExport(jobId, directory.resolve("second").toString());
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(getRecord(jobId).getLastRound()).isEqualTo(replaced);
+    assertThat(getJob(exportId).getWaitReason()).startsWith("a recomputed result of");
+    restartHolders(cluster.listWorkers());
+    assertThat(client.readRound(jobId, false).manifest()).isEqualTo(firstRead);
+  }
+
+  @Test
+  void theManifestBlockIsFreedWithItsResult() {
+    String jobId = submitJob(workload.createSpec());
+    awaitEnd(jobId);
+    recomputeResult(jobId);
+    BlockId block = ReplacementTable.getManifestBlock(getReplacement()).getId();
+
+    client.call(service -> service.deleteJob(jobId));
+
+    assertThat(cluster.findLeader().getState().selectGarbage(List.of(block))).hasSize(1);
+  }
+
+  private ReplacementRecord getReplacement() {
+    return cluster.findLeader().getState().getReplacements().listRecords().getFirst();
   }
 
   private Backup takeBackup() {
@@ -88,10 +125,16 @@ class RecomputeRestoreScenarioTest extends RecomputeScenario {
   }
 
   private void restoreBackup(Backup backup) {
+    restoreBackup(backup, _ -> true);
+  }
+
+  private void restoreBackup(Backup backup, Predicate<WorkerSlot> isStarted) {
     cluster.listNodes().forEach(NodeSlot::losePower);
     simulator.runFor(Duration.ofSeconds(2));
     cluster.getConsensus().declareRestore(backup);
-    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    cluster.listNodes().stream()
+        .filter(node -> !(node instanceof WorkerSlot worker) || isStarted.test(worker))
+        .forEach(NodeSlot::startIfStopped);
     simulator.runFor(Duration.ofSeconds(15));
   }
 }

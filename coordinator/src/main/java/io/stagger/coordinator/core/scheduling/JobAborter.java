@@ -143,7 +143,14 @@ public final class JobAborter {
       }
     }
     if (unavailable == null) {
-      return true;
+      String obstacle =
+          term.getState()
+              .getReplacements()
+              .findReadObstacle(job.getSpec().getExport().getSourceJobId());
+      if (obstacle != null) {
+        monitor.setWaitReason(job.getId(), obstacle);
+      }
+      return obstacle == null;
     }
     boolean isLost = blocks.isLost(unavailable);
     Optional<PublishedOutput> prepared =
