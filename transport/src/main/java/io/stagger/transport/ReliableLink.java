@@ -25,6 +25,7 @@ public final class ReliableLink {
   private static final int MAX_ACK_DELAY_TICKS = 4;
 
   private static final int PROBE_INTERVAL_TICKS = 7;
+  private static final long SILENT_TICKS = Duration.ofSeconds(2).dividedBy(TICK_INTERVAL);
   private static final long UNREACHABLE_TICKS = Duration.ofSeconds(30).dividedBy(TICK_INTERVAL);
   private static final int ENVELOPE_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
 
@@ -129,6 +130,11 @@ public final class ReliableLink {
       // A probe reply would make the peer retransmit the deferred messages.
       transmitFrame(ACK, 0, 0, EMPTY);
     }
+  }
+
+  /** Returns whether the peer has sent nothing for 2 s in which messages to it were in flight. */
+  public boolean isPeerSilent() {
+    return !closed && ticksWithoutFrame >= SILENT_TICKS;
   }
 
   /** Returns whether the peer has sent nothing for 30 s in which messages to it were in flight. */

@@ -1,5 +1,6 @@
 package io.stagger.coordinator.core;
 
+import io.stagger.coordinator.core.cuts.CutDetector;
 import io.stagger.coordinator.core.membership.AddressProbe;
 import io.stagger.coordinator.core.membership.DirectiveSender;
 import io.stagger.coordinator.core.membership.FailureDomainProbe;
@@ -50,6 +51,7 @@ public final class Leader {
   private final WorkerDepartures departures;
   private final WorkerExpiry expiry;
   private final AddressProbe addressProbe;
+  private final CutDetector cuts;
   private final RollbackDetector rollbacks;
   private final DirectiveSender directives;
   private final WorkerListSender workerLists;
@@ -77,6 +79,7 @@ public final class Leader {
     departures = new WorkerDepartures(term, sessions);
     expiry = new WorkerExpiry(term, sessions);
     addressProbe = new AddressProbe(term, sessions, () -> stopped);
+    cuts = new CutDetector(term, sessions, random);
     directives = new DirectiveSender(term, sessions);
     workerLists = new WorkerListSender(term);
     monitor = new JobMonitor(term, sessions);
@@ -101,6 +104,7 @@ public final class Leader {
             deferredFailures,
             aborter,
             confirmer,
+            cuts,
             settings.maxRunningJobs());
     commits = new CommitQueue(term, sessions, admission, monitor, aborter);
     leases = new LeaseTracker(term, sessions, blockClient, random);
@@ -170,7 +174,9 @@ public final class Leader {
       case COPY_RESULT -> {
         repair.onCopyResult(sender, message.getCopyResult());
         commits.onCopyResult(sender, message.getCopyResult());
+        cuts.recordCopyResult(sender.incarnation(), message.getCopyResult());
       }
+      case LINK_PROBE_RESULT -> cuts.recordProbeResult(message.getLinkProbeResult());
       case DIRECTORY_REPORT -> outputDeleter.recordReport(sender, message.getDirectoryReport());
       case RESOLVED_PATH -> linkChecker.recordAnswer(sender, message.getResolvedPath());
       case IS_BUSY -> sessions.recordBusySignal(sender.incarnation());
@@ -209,6 +215,7 @@ public final class Leader {
             .getOutOfMemoryPolicy()
             .recordHalt(heartbeat.getNodeId(), sender.incarnation(), heartbeat.getPreviousHalt());
       }
+      cuts.recordReports(sender.incarnation(), heartbeat.getAttemptsList());
       scheduler.handleReports(sender.incarnation(), heartbeat.getAttemptsList());
       repair.recordLostBlocks(sender.incarnation(), heartbeat);
       repair.replaceDifferingCopies(sender, heartbeat.getDisputedBlocksList());
@@ -306,6 +313,7 @@ public final class Leader {
       sessions.onTick();
       departures.onTick();
       expiry.onTick();
+      cuts.onTick();
       monitor.onTick();
       long requiredFreeBytes = scheduler.computeRequiredFreeBytes();
       repair.onTick(/* hasDiskShortage= */ requiredFreeBytes > 0);

@@ -3,6 +3,7 @@ package io.stagger.coordinator.metadata;
 import io.stagger.coordinator.proto.AttemptRecord;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
+import io.stagger.coordinator.proto.RemoveMembers;
 import io.stagger.coordinator.proto.SlotChange;
 import io.stagger.coordinator.proto.StageRecord;
 import io.stagger.coordinator.proto.StageView;
@@ -214,21 +215,48 @@ final class AttemptTransitions {
   }
 
   void removeDownMembers() {
-    for (JobStage listed : jobs.listRunningStages()) {
+    removeMembers(jobs.listRunningStages(), Set.of());
+  }
+
+  void removeMembers(RemoveMembers command) {
+    removeMembers(
+        jobs.listRunningStages().stream()
+            .filter(stage -> stage.job().getId().equals(command.getJobId()))
+            .toList(),
+        Set.copyOf(command.getIncarnationsList()));
+  }
+
+  /** Each of {@code stages} loses its members that are down, and those in {@code removed}. */
+  private void removeMembers(List<JobStage> stages, Set<Long> removed) {
+    for (JobStage listed : stages) {
       JobStage stage = jobs.findAttempt(listed.getAttemptId());
       if (stage != null) {
-        removeDownMembers(stage);
+        removeMembers(addRemovedIncarnations(stage, removed), removed);
       }
     }
   }
 
-  private void removeDownMembers(JobStage stage) {
+  private static JobStage addRemovedIncarnations(JobStage stage, Set<Long> removed) {
+    if (removed.isEmpty()) {
+      return stage;
+    }
+    Set<Long> incarnations = new TreeSet<>(removed);
+    incarnations.addAll(stage.getAttempt().getRemovedIncarnationsList());
+    StageRecord.Builder record = stage.getRecord().toBuilder();
+    record.getAttemptBuilder().clearRemovedIncarnations().addAllRemovedIncarnations(incarnations);
+    return new JobStage(stage.replaceRecord(record).build(), stage.index());
+  }
+
+  private void removeMembers(JobStage stage, Set<Long> removed) {
     StageAssignment assignment = stage.getAssignment();
     SlotTable slots = stage.getSlots();
     BitSet live = slots.getLiveSlots();
     PlacementChange.Builder change = PlacementChange.newBuilder();
     live.stream()
-        .filter(member -> !state.getWorkers().isUp(slots.getWorker(member).getIncarnation()))
+        .filter(member -> {
+          long incarnation = slots.getWorker(member).getIncarnation();
+          return removed.contains(incarnation) || !state.getWorkers().isUp(incarnation);
+        })
         .forEach(change::addLostMembers);
     if (change.getLostMembersCount() == 0) {
       return;
@@ -248,9 +276,9 @@ final class AttemptTransitions {
         stage.getKind() == StageKind.STAGE_KIND_ITERATE
             || stage.getAttempt().getLayout().getToleratesLostWorkers();
     if (!toleratesLoss
-        || !isReadable(stage.getAttempt().getLayout(), Set.of())
+        || !isReadable(stage.getAttempt().getLayout(), stage)
         || WorkerTable.countFailureDomains(survivors) < BlockClient.DURABLE_COPY_COUNT
-        || !isReadable(assignment.getSource(), Set.of())) {
+        || !isReadable(assignment.getSource(), stage)) {
       abortAttempt(stage.getAttemptId());
       return;
     }
@@ -275,7 +303,7 @@ final class AttemptTransitions {
             && !listHosts(survivors).containsAll(listHosts(stage.getAssignment().getMembersList()));
     return !lacksInputHost
         && WorkerTable.countFailureDomains(survivors) >= BlockClient.DURABLE_COPY_COUNT
-        && isReadable(stage.getAssignment().getSource(), Set.of())
+        && isReadable(stage.getAssignment().getSource(), stage)
         && IntStream.range(0, units.getUnitCount())
             .allMatch(
                 unit -> slots.isLive(units.homes()[unit]) || slots.isLive(units.standbys()[unit]));
@@ -299,6 +327,11 @@ final class AttemptTransitions {
       }
     }
     return owners;
+  }
+
+  /** A removed member may be unreachable, or may never have written its part of a layout. */
+  private boolean isReadable(Manifest manifest, JobStage stage) {
+    return isReadable(manifest, Set.copyOf(stage.getAttempt().getRemovedIncarnationsList()));
   }
 
   private boolean isReadable(Manifest manifest, Set<Long> excluded) {

@@ -28,6 +28,7 @@ public final class ClusterState {
   public static final int METADATA_VERSION = 2;
 
   private final WorkerTable workers = new WorkerTable();
+  private final CutTable cuts = new CutTable();
   private final RestoreState restore = new RestoreState(workers);
   private final ReplacementTable replacements = new ReplacementTable(this);
   private final BlockTable blocks = new BlockTable(workers, restore, replacements);
@@ -48,6 +49,7 @@ public final class ClusterState {
     snapshot.getWorkersList().forEach(state.workers::putWorker);
     snapshot.getRemovedWorkersList().forEach(state.workers::addTombstone);
     snapshot.getRemovalMillisByPathMap().forEach(state.workers::recordRemovedPath);
+    snapshot.getCutsList().forEach(state.cuts::addCut);
     snapshot.getJobsList().forEach(job -> state.jobs.putJob(job.toBuilder()));
     snapshot.getDatasetsList().forEach(state::putDataset);
     snapshot.getLeasesList().forEach(state::putLease);
@@ -73,6 +75,7 @@ public final class ClusterState {
         .addAllWorkers(workers.listWorkers())
         .addAllRemovedWorkers(workers.listTombstones())
         .putAllRemovalMillisByPath(workers.getRemovalMillisByPath())
+        .addAllCuts(cuts.listCuts())
         .addAllJobs(jobs.listJobs())
         .addAllDatasets(datasets.values())
         .addAllLeases(leases.values())
@@ -97,6 +100,10 @@ public final class ClusterState {
 
   public WorkerTable getWorkers() {
     return workers;
+  }
+
+  public CutTable getCuts() {
+    return cuts;
   }
 
   public RestoreState getRestore() {

@@ -46,6 +46,9 @@ public final class EntryApplier {
         }
         case MARK_DOWN -> workers.markDown(entry.getMarkDown().getIncarnationsList());
         case RECORD_MOUNTS -> workers.recordMounts(entry.getRecordMounts());
+        case SET_EXCLUSION -> workers.setExclusion(entry.getSetExclusion());
+        case REMOVE_MEMBERS -> attempts.removeMembers(entry.getRemoveMembers());
+        case UPDATE_CUTS -> state.getCuts().applyUpdate(entry.getUpdateCuts());
         case DRAIN_WORKER -> workers.drainWorker(entry.getDrainWorker());
         case RECORD_NOTICES ->
             workers.recordNotices(entry.getRecordNotices().getIncarnationsList());

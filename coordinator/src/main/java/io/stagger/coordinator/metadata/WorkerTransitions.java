@@ -6,6 +6,7 @@ import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.RecordMounts;
 import io.stagger.coordinator.proto.ReplicaUpdate;
 import io.stagger.coordinator.proto.ReplicaUpdates;
+import io.stagger.coordinator.proto.SetExclusion;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.proto.Registration;
 import io.stagger.transport.proto.WorkerInfo;
@@ -52,6 +53,7 @@ final class WorkerTransitions {
       if (previous.getHasNotice()) {
         worker.clearHasNotice().clearDraining();
       }
+      worker.clearExclusionReason();
       worker.clearRetiredIncarnations().addRetiredIncarnations(previousIncarnation);
       previous.getRetiredIncarnationsList().stream()
           .limit(MAX_RETIRED_INCARNATIONS)
@@ -75,6 +77,15 @@ final class WorkerTransitions {
     WorkerRecord worker = workers.findIncarnation(command.getIncarnation());
     if (worker != null) {
       workers.putWorker(worker.toBuilder().setMounts(command.getMounts()).build());
+    }
+  }
+
+  void setExclusion(SetExclusion command) {
+    for (long incarnation : command.getIncarnationsList()) {
+      WorkerRecord worker = workers.findIncarnation(incarnation);
+      if (worker != null) {
+        workers.putWorker(worker.toBuilder().setExclusionReason(command.getReason()).build());
+      }
     }
   }
 

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartialCutScenarioTest extends CoordinatorScenario {
   private final List<String> stepDownHosts = new ArrayList<>();
@@ -28,7 +27,6 @@ class PartialCutScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("Links are tracked by worker, so each attempt excludes only a few workers.")
   void importCompletesAlthoughTwoHostsWithManyWorkersCannotReachEachOther() {
     startCluster(32, 4, 1L << 32);
     cutLink("host-0", "host-1");

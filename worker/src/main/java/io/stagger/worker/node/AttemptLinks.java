@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -107,9 +108,9 @@ final class AttemptLinks {
     frames.forEach(Runnable::run);
   }
 
-  List<Long> listUnreachableIncarnations() {
+  List<Long> listIncarnations(Predicate<ReliableLink> filter) {
     return links.entrySet().stream()
-        .filter(link -> link.getValue().isPeerUnreachable())
+        .filter(link -> filter.test(link.getValue()))
         .map(link -> placement.get().getWorker(link.getKey()).getIncarnation())
         .toList();
   }

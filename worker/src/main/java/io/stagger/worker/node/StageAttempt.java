@@ -7,6 +7,7 @@ import io.stagger.api.JobParameters;
 import io.stagger.api.exact.ModelPart;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.transport.Peer;
+import io.stagger.transport.ReliableLink;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.CommitKind;
@@ -203,7 +204,9 @@ final class StageAttempt implements StageContext {
             .setWaitReason(blocks.getWaitReason())
             .setUnwritableBlockBytes(blocks.getUnwritableBlockBytes())
             .clearUnreachableMembers()
-            .addAllUnreachableMembers(links.listUnreachableIncarnations())
+            .addAllUnreachableMembers(links.listIncarnations(ReliableLink::isPeerUnreachable))
+            .clearSilentMembers()
+            .addAllSilentMembers(links.listIncarnations(ReliableLink::isPeerSilent))
             .clearSpans()
             .addAllSpans(activity.takeSpans())
             .build();

@@ -21,6 +21,8 @@ import io.stagger.transport.proto.Heartbeat;
 import io.stagger.transport.proto.LastCommitRequest;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.LeaderReply;
+import io.stagger.transport.proto.LinkProbe;
+import io.stagger.transport.proto.LinkProbeResult;
 import io.stagger.transport.proto.LocateRequest;
 import io.stagger.transport.proto.MountTable;
 import io.stagger.transport.proto.PathResolution;
@@ -217,6 +219,7 @@ public final class WorkerNode {
             directoryDeleter.handleRequest(
                 message.getDirectoryDeletion(), history.getOutputLocations().listLocations());
         case PATH_RESOLUTION -> resolvePath(message.getPathResolution());
+        case LINK_PROBE -> probeLink(message.getLinkProbe());
         case STOP_PERMIT -> Optional.ofNullable(onStopPermit).ifPresent(Runnable::run);
         case VERIFICATION_REQUEST ->
             surplusCopies.verifyCopy(sender, message.getVerificationRequest());
@@ -267,6 +270,20 @@ public final class WorkerNode {
               new IllegalStateException(
                   "another process has registered as worker " + settings.nodeId()));
     }
+  }
+
+  private void probeLink(LinkProbe probe) {
+    LinkProbeResult.Builder result =
+        LinkProbeResult.newBuilder().setRequestId(probe.getRequestId());
+    environment
+        .network()
+        .probeAddress(
+            Peer.of(probe.getTarget()),
+            isConnected ->
+                leader.send(
+                    WorkerMessage.newBuilder()
+                        .setLinkProbeResult(result.setIsConnected(isConnected))
+                        .build()));
   }
 
   private void resolvePath(PathResolution request) {

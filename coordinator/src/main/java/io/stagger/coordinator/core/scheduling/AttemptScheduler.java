@@ -1,5 +1,6 @@
 package io.stagger.coordinator.core.scheduling;
 
+import io.stagger.coordinator.core.cuts.CutDetector;
 import io.stagger.coordinator.core.membership.FailureDomainProbe;
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.core.term.Term;
@@ -39,6 +40,7 @@ final class AttemptScheduler {
   private final DiskShortagePolicy diskShortages;
   private final LateWorkerPolicy lateWorkers;
   private final BrokenLinkPolicy brokenLinks;
+  private final ExclusionPolicy exclusions;
   private final FailingHostPolicy failingHosts;
   private final SlotBinder binder;
   private final GridSwitcher grids;
@@ -51,7 +53,8 @@ final class AttemptScheduler {
       JobMonitor monitor,
       Admission admission,
       DeferredFailures deferredFailures,
-      JobAborter aborter) {
+      JobAborter aborter,
+      CutDetector cuts) {
     this.term = term;
     this.sessions = sessions;
     this.monitor = monitor;
@@ -62,7 +65,8 @@ final class AttemptScheduler {
     outOfMemory = admission.getOutOfMemoryPolicy();
     diskShortages = new DiskShortagePolicy(term, sessions, monitor, aborter, admission);
     lateWorkers = new LateWorkerPolicy(sessions, admission);
-    brokenLinks = new BrokenLinkPolicy(term, sessions, admission);
+    brokenLinks = new BrokenLinkPolicy(term, sessions, cuts);
+    exclusions = new ExclusionPolicy(term, admission, brokenLinks);
     failingHosts = new FailingHostPolicy(term.getState());
     binder = new SlotBinder(term, sessions);
     grids = new GridSwitcher(term, sessions, outOfMemory);
@@ -79,18 +83,19 @@ final class AttemptScheduler {
     startNanosByAttempt
         .keySet()
         .retainAll(jobs.listRunningStages().stream().map(JobStage::getAttemptId).toList());
-    brokenLinks.retainJobs(activeIds);
+    brokenLinks.beginReconciliation(activeIds);
+    exclusions.retainJobs(activeIds);
     failingHosts.retainJobs(activeIds);
     grids.retainJobs(activeIds);
     diskShortages.resolveShortages(activeJobs);
   }
 
-  /** Returns those of the {@code responsive} workers that {@code job} can use together. */
-  List<WorkerInfo> selectConnected(JobRecord job, List<WorkerInfo> responsive) {
-    if (deferredFailures.needsAllWorkers(job.getId())) {
-      brokenLinks.requireAllWorkers(job, responsive);
-    }
-    return brokenLinks.selectConnected(job, responsive);
+  /**
+   * Returns those of {@code responsive} that {@code job} may use, and removes its other members.
+   */
+  List<WorkerInfo> applyExclusions(JobRecord job, List<WorkerInfo> responsive) {
+    return exclusions.applyExclusions(
+        job, responsive, deferredFailures.needsAllWorkers(job.getId()));
   }
 
   void advanceStage(JobStage stage, List<WorkerInfo> workers) {
@@ -113,6 +118,10 @@ final class AttemptScheduler {
   }
 
   private void superviseAttempt(JobStage stage, List<WorkerInfo> workers) {
+    String link = brokenLinks.findBlockingLink(stage.job());
+    if (link != null) {
+      monitor.setWaitReason(stage.job().getId(), link);
+    }
     if (stage.hasGrid()) {
       List<WorkerInfo> eligible = outOfMemory.selectWorkers(stage, workers);
       if (binder.tryChangeSlots(stage, eligible)) {
@@ -134,23 +143,7 @@ final class AttemptScheduler {
     if (reason == null) {
       reason = admission.findYieldReason(stage.job());
     }
-    if (reason == null) {
-      reason = checkLinks(stage, workers);
-    }
     return reason != null ? reason : outOfMemory.findRestartReason(stage, workers);
-  }
-
-  /** Returns a reason to restart, if the {@code connected} workers avoid a link that blocks it. */
-  private @Nullable String checkLinks(JobStage stage, List<WorkerInfo> connected) {
-    String link = brokenLinks.findBlockingLink(stage.job(), stage.listLiveWorkers());
-    if (link == null) {
-      return null;
-    }
-    monitor.setWaitReason(stage.job().getId(), link);
-    // Iteration on a layout has the members of its import, and restarts with it.
-    return stage.hasDurableInput() && brokenLinks.findBlockingLink(stage.job(), connected) == null
-        ? link
-        : null;
   }
 
   private void startAttempt(JobStage stage, List<WorkerInfo> workers) {
@@ -222,6 +215,7 @@ final class AttemptScheduler {
   void handleReport(long incarnation, AttemptReport report) {
     diskShortages.recordReport(report);
     brokenLinks.recordReport(incarnation, report);
+    exclusions.recordReport(report);
     grids.recordReport(report);
     JobStage stage =
         report.getClosed() || report.hasModelBytes()

@@ -1,50 +1,39 @@
 package io.stagger.coordinator.core.scheduling;
 
+import io.stagger.coordinator.core.cuts.CutDetector;
+import io.stagger.coordinator.core.cuts.Link;
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.core.term.Term;
+import io.stagger.coordinator.metadata.CutTable;
 import io.stagger.coordinator.metadata.JobStage;
-import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.coordinator.proto.Cut;
 import io.stagger.coordinator.proto.JobRecord;
-import io.stagger.formats.location.ListingRoles;
-import io.stagger.formats.output.ExportOptions;
-import io.stagger.storage.BlockClient;
+import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps two workers that answer the leader, but not each other, out of one attempt. Only a running
- * attempt tests a link, so a broken one is forgotten after a while and tried again.
+ * Tracks the links that block each job. A link that stays silent for half a minute becomes a cut
+ * even if it accepts connections, as when it drops only large packets.
  */
 final class BrokenLinkPolicy {
   /** After a peer's pause, a few heartbeats still report it as unreachable. */
   private static final long CONFIRMATION_NANOS = Duration.ofSeconds(4).toNanos();
 
   private static final long MAX_REPORT_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long RETENTION_NANOS = Duration.ofMinutes(10).toNanos();
 
-  private record Link(WorkerInfo reporter, WorkerInfo peer) {}
+  private record JobLink(String jobId, Link link) {}
 
-  private static final class Evidence {
-    private final Set<String> blockedJobIds = new HashSet<>();
-    private final long firstNanos;
-    private long lastNanos;
-
-    Evidence(long nowNanos) {
-      firstNanos = nowNanos;
-      lastNanos = nowNanos;
-    }
-
+  /** The times of the first and the last of a series of reports that a link is unreachable. */
+  private record Evidence(long firstNanos, long lastNanos) {
     boolean isConfirmed() {
       return lastNanos - firstNanos >= CONFIRMATION_NANOS;
     }
@@ -52,142 +41,83 @@ final class BrokenLinkPolicy {
 
   private final Term term;
   private final WorkerSessions sessions;
-  private final Admission admission;
-  private final Map<Link, Evidence> evidenceByLink = new LinkedHashMap<>();
-  private final Set<String> jobIdsNeedingAllHosts = new HashSet<>();
-  private final Set<String> jobIdsNeedingAllWorkers = new HashSet<>();
+  private final CutDetector detector;
+  private final Map<JobLink, Evidence> evidenceByLink = new LinkedHashMap<>();
+  private final Map<String, Set<Cut>> blockingCutsByJob = new HashMap<>();
 
-  BrokenLinkPolicy(Term term, WorkerSessions sessions, Admission admission) {
+  BrokenLinkPolicy(Term term, WorkerSessions sessions, CutDetector detector) {
     this.term = term;
     this.sessions = sessions;
-    this.admission = admission;
+    this.detector = detector;
   }
 
   void recordReport(long incarnation, AttemptReport report) {
     JobStage stage =
-        report.getUnreachableMembersCount() > 0 || report.getNeedsAbsentHosts()
+        report.getSilentMembersCount() > 0
             ? term.getState().getJobs().findAttempt(report.getAttemptId())
             : null;
-    if (stage == null) {
+    WorkerRecord reporter = term.getState().getWorkers().findIncarnation(incarnation);
+    if (stage == null || reporter == null) {
       return;
     }
-    if (report.getNeedsAbsentHosts()) {
-      jobIdsNeedingAllHosts.add(stage.job().getId());
-    }
-    Map<Long, WorkerInfo> members = new HashMap<>();
-    stage.listLiveWorkers().forEach(member -> members.put(member.getIncarnation(), member));
-    WorkerInfo reporter = members.get(incarnation);
+    String jobId = stage.job().getId();
     long nowNanos = term.getLoop().nanoTime();
-    for (long unreachable : report.getUnreachableMembersList()) {
-      WorkerInfo peer = members.get(unreachable);
-      if (reporter != null
-          && peer != null
-          && !sessions.isLate(peer, LateWorkerPolicy.MIN_SILENCE)) {
-        Evidence evidence =
-            evidenceByLink.computeIfAbsent(new Link(reporter, peer), _ -> new Evidence(nowNanos));
-        evidence.lastNanos = nowNanos;
-        evidence.blockedJobIds.add(stage.job().getId());
+    for (long member : report.getSilentMembersList()) {
+      WorkerRecord record = term.getState().getWorkers().findIncarnation(member);
+      if (record == null
+          || !record.getUp()
+          || sessions.isLate(record.getInfo(), LateWorkerPolicy.MIN_SILENCE)) {
+        continue;
+      }
+      WorkerInfo peer = record.getInfo();
+      term.getState().getCuts().listCuts().stream()
+          .filter(cut -> CutTable.separates(cut, reporter.getInfo(), peer))
+          .forEach(cut -> blockingCutsByJob.computeIfAbsent(jobId, _ -> new HashSet<>()).add(cut));
+      if (report.getUnreachableMembersList().contains(member)) {
+        evidenceByLink.merge(
+            new JobLink(jobId, new Link(reporter.getInfo(), peer)),
+            new Evidence(nowNanos, nowNanos),
+            (earlier, _) -> new Evidence(earlier.firstNanos(), nowNanos));
       }
     }
   }
 
-  /** Until {@code job} is accepted, keeps both ends of broken links, if {@code workers} has any. */
-  void requireAllWorkers(JobRecord job, List<WorkerInfo> workers) {
-    if (!listBrokenLinks(workers).isEmpty()) {
-      jobIdsNeedingAllWorkers.add(job.getId());
-    }
-  }
-
-  /** Also forgets the links without a recent report. */
-  void retainJobs(List<String> jobIds) {
-    jobIdsNeedingAllHosts.retainAll(jobIds);
-    jobIdsNeedingAllWorkers.retainAll(jobIds);
+  /** Forgets the jobs that have ended and the links without a recent report, and records cuts. */
+  void beginReconciliation(List<String> jobIds) {
+    blockingCutsByJob.keySet().retainAll(jobIds);
     long nowNanos = term.getLoop().nanoTime();
     evidenceByLink
         .values()
-        .removeIf(evidence ->
-            nowNanos - evidence.lastNanos
-                > (evidence.isConfirmed() ? RETENTION_NANOS : MAX_REPORT_INTERVAL_NANOS));
+        .removeIf(evidence -> nowNanos - evidence.lastNanos() > MAX_REPORT_INTERVAL_NANOS);
+    List<Link> confirmed =
+        evidenceByLink.entrySet().stream()
+            .filter(entry -> entry.getValue().isConfirmed())
+            .map(entry -> entry.getKey().link())
+            .toList();
+    // The other links of its ends show which of the two is faulty, and the attempt may end now.
+    Set<WorkerInfo> ends = new HashSet<>();
+    confirmed.forEach(link -> ends.addAll(List.of(link.source(), link.target())));
+    detector.recordBlockedLinks(
+        evidenceByLink.keySet().stream()
+            .map(JobLink::link)
+            .filter(link -> ends.contains(link.source()) || ends.contains(link.target()))
+            .toList());
   }
 
-  /**
-   * Returns {@code workers} without one end of each broken link, as far as the job can spare it.
-   */
-  List<WorkerInfo> selectConnected(JobRecord job, List<WorkerInfo> workers) {
-    if (!job.getAccepted() && jobIdsNeedingAllWorkers.contains(job.getId())) {
-      return workers;
-    }
-    List<WorkerInfo> selected = workers;
-    while (true) {
-      Map<WorkerInfo, Integer> linkCounts = new LinkedHashMap<>();
-      for (Link link : listBrokenLinks(selected)) {
-        if (avoidsLink(job, link)) {
-          linkCounts.merge(link.peer(), 1, Integer::sum);
-          linkCounts.merge(link.reporter(), 1, Integer::sum);
-        }
-      }
-      List<WorkerInfo> current = selected;
-      selected =
-          linkCounts.keySet().stream()
-              .sorted(Comparator.comparing(linkCounts::get).reversed())
-              .map(end -> current.stream().filter(worker -> !worker.equals(end)).toList())
-              .filter(others -> isSufficient(job, others, current))
-              .findFirst()
-              .orElse(current);
-      if (selected.size() == current.size()) {
-        return selected;
-      }
-    }
+  boolean hasBlocked(Cut cut, JobRecord job) {
+    return blockingCutsByJob.getOrDefault(job.getId(), Set.of()).contains(cut);
   }
 
-  /**
-   * An export on the workers tests each link itself, since it may have healed, and a host without a
-   * member keeps its earlier output.
-   */
-  private boolean avoidsLink(JobRecord job, Link link) {
-    return !ExportOptions.parse(job.getSpec().getExport().getOptionsMap()).onWorkers()
-        || Objects.requireNonNull(evidenceByLink.get(link)).blockedJobIds.contains(job.getId());
-  }
-
-  /** Describes a broken link among {@code workers} that has just blocked {@code job}, if any. */
-  @Nullable String findBlockingLink(JobRecord job, List<WorkerInfo> workers) {
-    for (Link link : listBrokenLinks(workers)) {
-      Evidence evidence = Objects.requireNonNull(evidenceByLink.get(link));
-      if (evidence.blockedJobIds.contains(job.getId())
-          && term.getLoop().nanoTime() - evidence.lastNanos <= MAX_REPORT_INTERVAL_NANOS) {
-        return "worker %s cannot reach worker %s"
-            .formatted(link.reporter().getNodeId(), link.peer().getNodeId());
-      }
-    }
-    return null;
-  }
-
-  private List<Link> listBrokenLinks(List<WorkerInfo> workers) {
-    if (evidenceByLink.isEmpty()) {
-      return List.of();
-    }
-    Set<WorkerInfo> ends = new HashSet<>(workers);
-    List<Link> links = new ArrayList<>();
-    evidenceByLink.forEach((link, evidence) -> {
-      if (evidence.isConfirmed() && ends.contains(link.reporter()) && ends.contains(link.peer())) {
-        links.add(link);
-      }
-    });
-    return List.copyOf(links);
-  }
-
-  private boolean isSufficient(JobRecord job, List<WorkerInfo> fewer, List<WorkerInfo> more) {
-    // A presence listing waits for no host without a member, and would miss its files.
-    boolean needsAllHosts =
-        (job.getSpec().getListingOnly()
-                && ListingRoles.isPresence(job.getSpec().getInput().getOptionsMap()))
-            || (!job.getAccepted()
-                && (jobIdsNeedingAllHosts.contains(job.getId())
-                    || job.getStagesList().stream()
-                        .anyMatch(stage -> stage.getCheckpoint().getNeedsAllHosts())));
-    return WorkerTable.countFailureDomains(fewer) >= BlockClient.DURABLE_COPY_COUNT
-        && (!needsAllHosts
-            || LateWorkerPolicy.countHosts(fewer) == LateWorkerPolicy.countHosts(more))
-        && admission.findShortage(job.getReservation(), fewer) == null;
+  /** Describes a broken link that is blocking {@code job}, if any. */
+  @Nullable String findBlockingLink(JobRecord job) {
+    return evidenceByLink.entrySet().stream()
+        .filter(
+            entry -> entry.getKey().jobId().equals(job.getId()) && entry.getValue().isConfirmed())
+        .map(entry -> entry.getKey().link())
+        .map(link ->
+            "worker %s cannot reach worker %s"
+                .formatted(link.source().getNodeId(), link.target().getNodeId()))
+        .findFirst()
+        .orElse(null);
   }
 }

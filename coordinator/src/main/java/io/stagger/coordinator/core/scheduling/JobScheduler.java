@@ -1,5 +1,6 @@
 package io.stagger.coordinator.core.scheduling;
 
+import io.stagger.coordinator.core.cuts.CutDetector;
 import io.stagger.coordinator.core.membership.FailureDomainProbe;
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.core.term.Term;
@@ -43,6 +44,7 @@ public final class JobScheduler {
       DeferredFailures deferredFailures,
       JobAborter aborter,
       ResultConfirmer confirmer,
+      CutDetector cuts,
       int maxRunningJobs) {
     this.term = term;
     this.sessions = sessions;
@@ -53,7 +55,8 @@ public final class JobScheduler {
     this.confirmer = confirmer;
     this.maxRunningJobs = maxRunningJobs;
     deadlines = new DeadlineTracker(term, sessions);
-    attempts = new AttemptScheduler(term, sessions, monitor, admission, deferredFailures, aborter);
+    attempts =
+        new AttemptScheduler(term, sessions, monitor, admission, deferredFailures, aborter, cuts);
     jobs = term.getState().getJobs();
   }
 
@@ -92,7 +95,7 @@ public final class JobScheduler {
       }
       if (!aborter.getRecomputations().tryCancel(job)) {
         advanceJob(
-            job, attempts.selectConnected(job, responsive), isQueued ? earlierJobCount++ : 0);
+            job, attempts.applyExclusions(job, responsive), isQueued ? earlierJobCount++ : 0);
       }
     }
   }

@@ -1,0 +1,244 @@
+package io.stagger.coordinator.core.cuts;
+
+import io.stagger.coordinator.core.membership.WorkerSessions;
+import io.stagger.coordinator.core.term.Term;
+import io.stagger.coordinator.metadata.CutTable;
+import io.stagger.coordinator.proto.Cut;
+import io.stagger.coordinator.proto.CutSide;
+import io.stagger.coordinator.proto.CutUpdate;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.WorkerRecord;
+import io.stagger.transport.proto.AttemptReport;
+import io.stagger.transport.proto.CopyResult;
+import io.stagger.transport.proto.LinkProbeResult;
+import io.stagger.transport.proto.WorkerInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps the {@link CutTable} current. A link is <em>suspected</em> when an attempt or a copy gets
+ * no answer over it, and is then probed. If that fails, a {@link CutSurvey} finds the cut. A cut is
+ * probed for as long as it is recorded. See journal/network-cuts.md.
+ */
+public final class CutDetector {
+  /** These bound the handshakes on an overloaded cluster, where many links are silent. */
+  private static final int MAX_PROBED_SUSPECTS = 16;
+
+  private static final int MAX_SURVEYS = 4;
+
+  private static final int CHECKED_LINK_COUNT = 4;
+  private static final long TICKS_PER_CHECK = Duration.ofSeconds(5).dividedBy(Term.TICK_INTERVAL);
+
+  /** Workers return only after this long without a failed probe, since a cut may flap. */
+  private static final long HEALING_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** Only an attempt tests a cut that accepts connections, at the cost of being blocked again. */
+  private static final long RETENTION_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private final Term term;
+  private final RandomGenerator random;
+  private final CutTable cuts;
+  private final LinkProber prober;
+
+  /** The links that were suspected since the last batch of probes has started. */
+  private final SequencedSet<Link> suspects = new LinkedHashSet<>();
+
+  private final Map<Cut, Long> failureNanosByCut = new HashMap<>();
+  private boolean isInvestigating;
+  private long tickCount;
+
+  public CutDetector(Term term, WorkerSessions sessions, RandomGenerator random) {
+    this.term = term;
+    this.random = random;
+    cuts = term.getState().getCuts();
+    prober = new LinkProber(term, sessions);
+  }
+
+  public void recordReports(long incarnation, List<AttemptReport> reports) {
+    for (AttemptReport report : reports) {
+      report.getSilentMembersList().forEach(member -> suspectLink(incarnation, member));
+    }
+  }
+
+  public void recordCopyResult(long incarnation, CopyResult result) {
+    if (!result.getSynced() && term.getState().getBlocks().isReferenced(result.getBlock())) {
+      term.getState()
+          .getBlocks()
+          .listLiveHolders(result.getBlock())
+          .forEach(holder -> suspectLink(incarnation, holder.getIncarnation()));
+    }
+  }
+
+  public void recordProbeResult(LinkProbeResult result) {
+    prober.recordResult(result);
+  }
+
+  /** Records {@code links}, over which messages are lost although no probe has failed. */
+  public void recordBlockedLinks(Collection<Link> links) {
+    proposeCuts(
+        links.stream()
+            .filter(link -> !isKnown(link))
+            .map(link ->
+                Cut.newBuilder()
+                    .setSource(CutSide.newBuilder().setIncarnation(link.source().getIncarnation()))
+                    .setTarget(CutSide.newBuilder().setIncarnation(link.target().getIncarnation()))
+                    .setAcceptsConnections(true)
+                    .build())
+            .toList());
+  }
+
+  public void onTick() {
+    prober.onTick();
+    if (!isInvestigating && !suspects.isEmpty()) {
+      probeSuspects();
+    }
+    if (++tickCount % TICKS_PER_CHECK == 0) {
+      failureNanosByCut.keySet().retainAll(Set.copyOf(cuts.listCuts()));
+      cuts.listCuts().forEach(this::checkCut);
+    }
+  }
+
+  private void suspectLink(long sourceIncarnation, long targetIncarnation) {
+    WorkerRecord source = term.getState().getWorkers().findIncarnation(sourceIncarnation);
+    WorkerRecord target = term.getState().getWorkers().findIncarnation(targetIncarnation);
+    if (source != null && target != null && sourceIncarnation != targetIncarnation) {
+      suspects.add(new Link(source.getInfo(), target.getInfo()));
+    }
+  }
+
+  private boolean isKnown(Link link) {
+    return cuts.areSeparated(link.source(), link.target());
+  }
+
+  private void probeSuspects() {
+    List<Link> links = new ArrayList<>(suspects);
+    suspects.clear();
+    links.removeIf(link -> isKnown(link) || !prober.isOnTime(link));
+    if (!links.isEmpty()) {
+      isInvestigating = true;
+      Collections.shuffle(links, random);
+      prober.probeLinks(
+          links.subList(0, Math.min(links.size(), MAX_PROBED_SUSPECTS)), this::surveyFailedLinks);
+    }
+  }
+
+  /** The surveys end together, so that jobs choose their workers once, from all the cuts. */
+  private void surveyFailedLinks(Map<Link, Boolean> results) {
+    List<WorkerInfo> workers = listShuffledWorkers();
+    Set<Set<String>> domainPairs = new HashSet<>();
+    List<Link> failed =
+        results.keySet().stream().filter(link -> !results.getOrDefault(link, true)).toList();
+    List<CutSurvey> surveys =
+        failed.stream()
+            .filter(link -> domainPairs.add(getDomains(link)))
+            .limit(MAX_SURVEYS)
+            .map(link -> new CutSurvey(link, workers))
+            .toList();
+    if (surveys.isEmpty()) {
+      isInvestigating = false;
+      return;
+    }
+    Set<Link> links = new LinkedHashSet<>();
+    surveys.forEach(survey -> links.addAll(survey.listSampleLinks()));
+    prober.probeLinks(
+        links,
+        surveyResults -> {
+          isInvestigating = false;
+          List<Cut> found = new ArrayList<>();
+          for (CutSurvey survey : surveys) {
+            Link link = survey.broken();
+            Cut cut = survey.inferCut(surveyResults);
+            if (cut != null
+                && found.stream()
+                    .noneMatch(other -> CutTable.separates(other, link.source(), link.target()))) {
+              found.add(cut);
+            }
+          }
+          proposeCuts(found);
+        });
+  }
+
+  private static Set<String> getDomains(Link link) {
+    return Set.copyOf(List.of(link.source().getFailureDomain(), link.target().getFailureDomain()));
+  }
+
+  private void proposeCuts(List<Cut> found) {
+    if (!found.isEmpty()) {
+      term.proposeDecision(
+          "recording that "
+              + found.stream()
+                  .map(cut -> describeCut(cut, "cannot reach"))
+                  .collect(Collectors.joining(", and ")),
+          LogEntry.newBuilder().setUpdateCuts(CutUpdate.newBuilder().addAllAdded(found)));
+    }
+  }
+
+  private void checkCut(Cut cut) {
+    long nowNanos = term.getLoop().nanoTime();
+    long ageNanos = nowNanos - failureNanosByCut.computeIfAbsent(cut, _ -> nowNanos);
+    if (ageNanos >= (cut.getAcceptsConnections() ? RETENTION_NANOS : HEALING_NANOS)) {
+      term.proposeDecision(
+          "assuming that " + describeCut(cut, "can reach") + " again",
+          LogEntry.newBuilder().setUpdateCuts(CutUpdate.newBuilder().addRemoved(cut)));
+    } else if (!cut.getAcceptsConnections()) {
+      prober.probeLinks(
+          sampleLinks(cut),
+          results -> {
+            if (results.containsValue(false)) {
+              failureNanosByCut.put(cut, nowNanos);
+            }
+          });
+    }
+  }
+
+  private List<Link> sampleLinks(Cut cut) {
+    List<WorkerInfo> workers = listShuffledWorkers();
+    List<WorkerInfo> sources =
+        workers.stream().filter(worker -> CutTable.isSource(cut, worker)).toList();
+    List<WorkerInfo> targets =
+        workers.stream().filter(worker -> CutTable.isTarget(cut, worker)).toList();
+    return IntStream.range(0, sources.isEmpty() || targets.isEmpty() ? 0 : CHECKED_LINK_COUNT)
+        .mapToObj(index ->
+            new Link(sources.get(index % sources.size()), targets.get(index % targets.size())))
+        .distinct()
+        .toList();
+  }
+
+  private List<WorkerInfo> listShuffledWorkers() {
+    List<WorkerInfo> workers =
+        term.getState().getWorkers().listWorkers().stream()
+            .map(WorkerRecord::getInfo)
+            .filter(prober::isOnTime)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(workers, random);
+    return workers;
+  }
+
+  private String describeCut(Cut cut, String verb) {
+    return describeSide(cut.getSource()) + " " + verb + " " + describeSide(cut.getTarget());
+  }
+
+  private String describeSide(CutSide side) {
+    return switch (side.getScopeCase()) {
+      case INCARNATION -> {
+        WorkerRecord worker = term.getState().getWorkers().findIncarnation(side.getIncarnation());
+        yield worker == null ? "a former worker" : "worker " + worker.getInfo().getNodeId();
+      }
+      case HOST -> "host " + side.getHost();
+      case FAILURE_DOMAIN -> "failure domain " + side.getFailureDomain();
+      case SCOPE_NOT_SET -> "the other workers";
+    };
+  }
+}

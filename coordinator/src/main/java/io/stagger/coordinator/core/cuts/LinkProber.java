@@ -1,0 +1,96 @@
+package io.stagger.coordinator.core.cuts;
+
+import io.stagger.coordinator.core.membership.WorkerSessions;
+import io.stagger.coordinator.core.term.Term;
+import io.stagger.transport.Peer;
+import io.stagger.transport.proto.LeaderMessage;
+import io.stagger.transport.proto.LinkProbe;
+import io.stagger.transport.proto.LinkProbeResult;
+import io.stagger.transport.proto.WorkerInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Has workers open new connections to each other. The target's kernel accepts one however busy its
+ * process is, and no queued data delays it, so a failure indicates a cut and not load.
+ */
+final class LinkProber {
+  /** A result about a worker that is late by this much shows only a fault of that worker. */
+  static final Duration MAX_SILENCE = Duration.ofMillis(1500);
+
+  /** Exceeds {@link #MAX_SILENCE}, so that a target that has just exited is late by the end. */
+  private static final long MIN_BATCH_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Exceeds the timeouts of a connection and of its unacknowledged data together. */
+  private static final long MAX_BATCH_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private record Batch(
+      long startNanos,
+      Map<Long, Link> pendingLinks,
+      Map<Link, Boolean> results,
+      Consumer<Map<Link, Boolean>> onResults) {}
+
+  private final Term term;
+  private final WorkerSessions sessions;
+  private final List<Batch> batches = new ArrayList<>();
+  private long requestCount;
+
+  LinkProber(Term term, WorkerSessions sessions) {
+    this.term = term;
+    this.sessions = sessions;
+  }
+
+  /** {@code onResults} gets whether each link has connected, except for those without evidence. */
+  void probeLinks(Collection<Link> links, Consumer<Map<Link, Boolean>> onResults) {
+    Map<Long, Link> pendingLinks = new LinkedHashMap<>();
+    for (Link link : links) {
+      long requestId = term.getFirstScope() + requestCount++;
+      pendingLinks.put(requestId, link);
+      term.sendMessage(
+          Peer.of(link.source()),
+          LeaderMessage.newBuilder()
+              .setLinkProbe(
+                  LinkProbe.newBuilder().setRequestId(requestId).setTarget(link.target())));
+    }
+    batches.add(
+        new Batch(term.getLoop().nanoTime(), pendingLinks, new LinkedHashMap<>(), onResults));
+  }
+
+  void recordResult(LinkProbeResult result) {
+    for (Batch batch : batches) {
+      Link link = batch.pendingLinks().remove(result.getRequestId());
+      if (link != null) {
+        batch.results().put(link, result.getIsConnected());
+      }
+    }
+  }
+
+  void onTick() {
+    List<Batch> finished = new ArrayList<>();
+    batches.removeIf(batch -> {
+      batch.pendingLinks().values().removeIf(link -> !isOnTime(link));
+      batch
+          .results()
+          .entrySet()
+          .removeIf(result -> !result.getValue() && !isOnTime(result.getKey()));
+      long ageNanos = term.getLoop().nanoTime() - batch.startNanos();
+      return ageNanos >= (batch.pendingLinks().isEmpty() ? MIN_BATCH_NANOS : MAX_BATCH_NANOS)
+          && finished.add(batch);
+    });
+    finished.forEach(batch -> batch.onResults().accept(batch.results()));
+  }
+
+  boolean isOnTime(Link link) {
+    return isOnTime(link.source()) && isOnTime(link.target());
+  }
+
+  boolean isOnTime(WorkerInfo worker) {
+    return term.getState().getWorkers().isUp(worker.getIncarnation())
+        && !sessions.isLate(worker, MAX_SILENCE);
+  }
+}

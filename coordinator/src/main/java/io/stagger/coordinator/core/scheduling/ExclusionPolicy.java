@@ -1,0 +1,224 @@
+package io.stagger.coordinator.core.scheduling;
+
+import io.stagger.coordinator.core.term.Term;
+import io.stagger.coordinator.metadata.CutTable;
+import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.coordinator.proto.Cut;
+import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.RemoveMembers;
+import io.stagger.formats.location.ListingRoles;
+import io.stagger.formats.output.ExportOptions;
+import io.stagger.storage.BlockClient;
+import io.stagger.transport.proto.AttemptReport;
+import io.stagger.transport.proto.Manifest;
+import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.WorkerInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Runs each job without the {@link WorkerExclusions excluded workers} and without one side of each
+ * cut, as far as it can spare them. Its running attempts lose them as if they were down. The choice
+ * follows from the metadata and the job's members, so a new leader makes the same one.
+ */
+final class ExclusionPolicy {
+  /** A member counts more, so that a job changes sides only if that gains more than it costs. */
+  private static final int MEMBER_WEIGHT = 2;
+
+  private final Term term;
+  private final Admission admission;
+  private final BrokenLinkPolicy brokenLinks;
+  private final WorkerExclusions exclusions;
+  private final Set<String> jobIdsNeedingAllHosts = new HashSet<>();
+  private final Set<String> jobIdsNeedingAllWorkers = new HashSet<>();
+
+  ExclusionPolicy(Term term, Admission admission, BrokenLinkPolicy brokenLinks) {
+    this.term = term;
+    this.admission = admission;
+    this.brokenLinks = brokenLinks;
+    exclusions = new WorkerExclusions(term);
+  }
+
+  void recordReport(AttemptReport report) {
+    JobStage stage =
+        report.getNeedsAbsentHosts()
+            ? term.getState().getJobs().findAttempt(report.getAttemptId())
+            : null;
+    if (stage != null) {
+      jobIdsNeedingAllHosts.add(stage.job().getId());
+    }
+  }
+
+  void retainJobs(List<String> jobIds) {
+    jobIdsNeedingAllHosts.retainAll(jobIds);
+    jobIdsNeedingAllWorkers.retainAll(jobIds);
+  }
+
+  /**
+   * Returns those of {@code responsive} that {@code job} may use, and removes its other members.
+   *
+   * @param needsAllWorkers whether only an attempt of all workers can confirm the job's failure
+   */
+  List<WorkerInfo> applyExclusions(
+      JobRecord job, List<WorkerInfo> responsive, boolean needsAllWorkers) {
+    // A host without a member of an export on the workers would keep its earlier output.
+    boolean isOnWorkers =
+        ExportOptions.parse(job.getSpec().getExport().getOptionsMap()).onWorkers();
+    List<WorkerInfo> marked = isOnWorkers ? List.of() : exclusions.listExcluded();
+    List<Cut> cuts =
+        term.getState().getCuts().listCuts().stream()
+            .filter(cut -> !isOnWorkers || brokenLinks.hasBlocked(cut, job))
+            .toList();
+    if (marked.isEmpty() && cuts.isEmpty()) {
+      return responsive;
+    }
+    if (needsAllWorkers) {
+      jobIdsNeedingAllWorkers.add(job.getId());
+    }
+    if (isReadingInput(job) && jobIdsNeedingAllWorkers.contains(job.getId())) {
+      return responsive;
+    }
+    Selection selection = new Selection(job, responsive);
+    selection.excludeSides(cuts);
+    marked.forEach(worker -> selection.tryExclude(List.of(worker)));
+    removeMembers(job, selection.members.stream().filter(selection.excluded::contains).toList());
+    return selection.selected;
+  }
+
+  private void removeMembers(JobRecord job, List<WorkerInfo> members) {
+    if (!members.isEmpty()) {
+      RemoveMembers.Builder command = RemoveMembers.newBuilder().setJobId(job.getId());
+      members.forEach(member -> command.addIncarnations(member.getIncarnation()));
+      term.proposeExclusiveDecision(
+          "members of " + job.getId(),
+          "continuing %s without %s"
+              .formatted(job.getId(), members.stream().map(WorkerInfo::getNodeId).toList()),
+          LogEntry.newBuilder().setRemoveMembers(command));
+    }
+  }
+
+  /** An accepted job reads its input again to recompute lost blocks. */
+  private static boolean isReadingInput(JobRecord job) {
+    return !job.getAccepted()
+        || JobStage.listStages(job).stream()
+            .filter(stage -> !stage.isFinished())
+            .map(JobStage::getKind)
+            .anyMatch(
+                kind -> kind == StageKind.STAGE_KIND_IMPORT || kind == StageKind.STAGE_KIND_JOIN);
+  }
+
+  private boolean needsAllHosts(JobRecord job) {
+    // A presence listing waits for no host without a member, and would miss its files.
+    return (job.getSpec().getListingOnly()
+            && ListingRoles.isPresence(job.getSpec().getInput().getOptionsMap()))
+        || (isReadingInput(job)
+            && (jobIdsNeedingAllHosts.contains(job.getId())
+                || job.getStagesList().stream()
+                    .anyMatch(stage -> stage.getCheckpoint().getNeedsAllHosts())));
+  }
+
+  /** The workers of one job, during one reconciliation. */
+  private final class Selection {
+    private final JobRecord job;
+    private final Set<WorkerInfo> members = new LinkedHashSet<>();
+
+    /** The live holders of each block that the job needs. */
+    private final Set<List<WorkerInfo>> holderSets = new HashSet<>();
+
+    private Set<WorkerInfo> excluded = Set.of();
+    private List<WorkerInfo> selected;
+
+    Selection(JobRecord job, List<WorkerInfo> responsive) {
+      this.job = job;
+      selected = responsive;
+      for (JobStage stage : JobStage.listStages(job)) {
+        if (stage.isRunning()) {
+          members.addAll(stage.listLiveWorkers());
+        }
+        if (!stage.isFinished()) {
+          stage.listRequiredInputs().forEach(this::addHolders);
+          addHolders(stage.getRecord().getCheckpoint());
+        }
+      }
+      holderSets.remove(List.of());
+    }
+
+    private void addHolders(Manifest manifest) {
+      manifest
+          .getEntriesList()
+          .forEach(entry ->
+              holderSets.add(term.getState().getBlocks().listLiveHolders(entry.getBlock())));
+    }
+
+    /** Excludes first the side that is cut from the most threads for each of its own. */
+    void excludeSides(List<Cut> cuts) {
+      while (true) {
+        Map<List<WorkerInfo>, Set<WorkerInfo>> opponentsBySide = mapOpponents(cuts);
+        Set<WorkerInfo> usable = new HashSet<>(selected);
+        List<List<WorkerInfo>> sides = new ArrayList<>(opponentsBySide.keySet());
+        Map<List<WorkerInfo>, Double> costsBySide = new LinkedHashMap<>();
+        opponentsBySide.forEach((side, opponents) ->
+            costsBySide.put(side, weigh(side, usable) / weigh(opponents, usable)));
+        sides.sort(Comparator.comparing(costsBySide::get));
+        if (sides.stream().noneMatch(this::tryExclude)) {
+          return;
+        }
+      }
+    }
+
+    /** Members count even if they are silent or draining, since the others still send to them. */
+    private Map<List<WorkerInfo>, Set<WorkerInfo>> mapOpponents(List<Cut> cuts) {
+      Set<WorkerInfo> workers = new LinkedHashSet<>(selected);
+      workers.addAll(members);
+      workers.removeAll(excluded);
+      Map<List<WorkerInfo>, Set<WorkerInfo>> opponentsBySide = new LinkedHashMap<>();
+      for (Cut cut : cuts) {
+        List<WorkerInfo> sources =
+            workers.stream().filter(worker -> CutTable.isSource(cut, worker)).toList();
+        List<WorkerInfo> targets =
+            workers.stream().filter(worker -> CutTable.isTarget(cut, worker)).toList();
+        if (!sources.isEmpty() && !targets.isEmpty()) {
+          opponentsBySide.computeIfAbsent(targets, _ -> new HashSet<>()).addAll(sources);
+          opponentsBySide.computeIfAbsent(sources, _ -> new HashSet<>()).addAll(targets);
+        }
+      }
+      return opponentsBySide;
+    }
+
+    private double weigh(Collection<WorkerInfo> workers, Set<WorkerInfo> usable) {
+      return workers.stream()
+          .filter(usable::contains)
+          .mapToDouble(worker ->
+              Math.max(1, worker.getThreadCount()) * (members.contains(worker) ? MEMBER_WEIGHT : 1))
+          .sum();
+    }
+
+    /** Returns false if the job cannot spare {@code workers}. */
+    boolean tryExclude(List<WorkerInfo> workers) {
+      Set<WorkerInfo> extended = new HashSet<>(excluded);
+      extended.addAll(workers);
+      List<WorkerInfo> fewer =
+          selected.stream().filter(worker -> !extended.contains(worker)).toList();
+      boolean isSufficient =
+          WorkerTable.countFailureDomains(fewer) >= BlockClient.DURABLE_COPY_COUNT
+              && (!needsAllHosts(job)
+                  || LateWorkerPolicy.countHosts(fewer) == LateWorkerPolicy.countHosts(selected))
+              && holderSets.stream().noneMatch(extended::containsAll)
+              && admission.findShortage(job.getReservation(), fewer) == null;
+      if (isSufficient) {
+        excluded = extended;
+        selected = fewer;
+      }
+      return isSufficient;
+    }
+  }
+}
