@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * transition: a change of its choices needs a new metadata version. See
  * journal/slot-replacement.md.
  */
-final class SlotReplacer {
+public final class SlotReplacer {
   private final BlockTable blocks;
   private final JobStage stage;
   private final SlotTable slots;
@@ -31,7 +31,7 @@ final class SlotReplacer {
   private final int[] unitCounts;
 
   /** For each slot, those that can take its units. The slots of a group share one list. */
-  private final List<List<Integer>> candidatesBySlot = new ArrayList<>();
+  private final List<List<Integer>> candidatesBySlot;
 
   private SlotReplacer(BlockTable blocks, JobStage stage, SlotTable slots) {
     this.blocks = blocks;
@@ -43,6 +43,11 @@ final class SlotReplacer {
       int home = units.homes()[unit];
       unitCounts[slots.isStaying(home) ? home : units.standbys()[unit]]++;
     }
+    candidatesBySlot = listCandidatesBySlot(stage, slots);
+  }
+
+  private static List<List<Integer>> listCandidatesBySlot(JobStage stage, SlotTable slots) {
+    List<List<Integer>> candidatesBySlot = new ArrayList<>();
     for (int size : stage.listMovementGroupSizes()) {
       int start = candidatesBySlot.size();
       List<Integer> staying =
@@ -51,13 +56,23 @@ final class SlotReplacer {
       candidatesBySlot.addAll(
           Collections.nCopies(size, 2 * staying.size() >= size ? staying : List.of()));
     }
+    return candidatesBySlot;
+  }
+
+  /** Until its final commit, a point import restores each partition on its second holder. */
+  private static boolean allowsReplacements(JobStage stage) {
+    return stage.getKind() == StageKind.STAGE_KIND_ITERATE && stage.hasDurableInput();
+  }
+
+  /** Returns whether other slots can replace {@code slot} once it is vacant. */
+  public static boolean canReplaceSlot(JobStage stage, SlotTable slots, int slot) {
+    return allowsReplacements(stage) && !listCandidatesBySlot(stage, slots).get(slot).isEmpty();
   }
 
   /** Returns {@code change} with the replacements that it makes necessary, as far as possible. */
   static PlacementChange addReplacements(
       BlockTable blocks, JobStage stage, PlacementChange change) {
-    // Until its final commit, a point import restores each partition on its second holder.
-    if (stage.getKind() != StageKind.STAGE_KIND_ITERATE || !stage.hasDurableInput()) {
+    if (!allowsReplacements(stage)) {
       return change;
     }
     SlotReplacer replacer = new SlotReplacer(blocks, stage, stage.getSlots().applyChange(change));

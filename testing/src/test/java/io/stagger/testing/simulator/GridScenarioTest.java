@@ -40,6 +40,7 @@ class GridScenarioTest extends ShortageScenario {
     private final JobSummary.Builder summary;
     private int missingBlockCount;
     private long cacheRebuildNanos;
+    private boolean canCommit = true;
 
     CountingStage(StageContext context) {
       this.context = context;
@@ -79,7 +80,7 @@ class GridScenarioTest extends ShortageScenario {
       if (current.isLeaving(context.getWorkerIndex())) {
         context.reportHandedOver();
       }
-      if (current.isHandoverRequested()) {
+      if (current.isHandoverRequested() && canCommit) {
         context.commit(
             CommitKind.COMMIT_KIND_HANDOVER,
             Manifest.newBuilder().setSequence(summary.getRounds()).setSummary(summary).build(),
@@ -183,6 +184,17 @@ class GridScenarioTest extends ShortageScenario {
 
     assertThat(getStage().getSlots().isLive(2)).isFalse();
     assertThat(countAttempts()).isEqualTo(1);
+  }
+
+  @Test
+  void aJoinerTakesAVacantSlotWhileAHandoverIsDelayed() {
+    stages.forEach(stage -> stage.canCommit = false);
+    startWorkers(WORKER_COUNT, 2 * WORKER_COUNT);
+    runUntil(() -> getStage().getSlots().isHandoverRequested());
+    getWorker(1).losePower();
+    simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(stages).hasSize(WORKER_COUNT + 1);
   }
 
   @Test

@@ -9,8 +9,8 @@ import java.util.Arrays;
 
 /**
  * Copies a unit's values to its other holder, from which a takeover starts. The values change
- * fastest at first, so the work between two copies doubles, up to a limit. Each loss halves that
- * limit, so frequent losses cannot undo all progress.
+ * fastest at first, so the work between two copies doubles, up to a limit. Each recent loss halves
+ * that limit, so frequent losses cannot undo all progress.
  */
 final class Backups {
   /** In dense tasks. */
@@ -59,11 +59,9 @@ final class Backups {
         .order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  static void sendBackup(Links links, HeldUnit unit, Content content) {
+  static void sendBackup(Links links, HeldUnit unit, Content content, double recentLossCount) {
     double maxInterval =
-        Math.max(
-            MIN_BACKUP_INTERVAL,
-            Math.scalb(MAX_BACKUP_INTERVAL, -links.getEpoch().getProgress().getLossCount()));
+        Math.max(MIN_BACKUP_INTERVAL, MAX_BACKUP_INTERVAL * Math.pow(0.5, recentLossCount));
     unit.backupWork = unit.work + Math.min(Math.max(unit.work, FIRST_BACKUP_WORK), maxInterval);
     unit.isSendingBackup = true;
     Backup.Builder backup =

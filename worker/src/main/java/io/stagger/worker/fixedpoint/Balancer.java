@@ -49,6 +49,7 @@ final class Balancer {
   private final Set<HeldUnit> refusedUnits = new HashSet<>();
 
   private int undeliveredStateCount;
+  private boolean acceptsUnits = true;
 
   /** Without {@code followsSpeed}, units move only for workers that leave or join. */
   Balancer(
@@ -91,6 +92,15 @@ final class Balancer {
     return undeliveredStateCount == 0
         && expectedUnits.isEmpty()
         && table.listUnits().stream().allMatch(unit -> unit.owner == HeldUnit.Owner.OTHER);
+  }
+
+  /** This worker has no units, and may stop at any time. */
+  void stopAcceptingUnits() {
+    acceptsUnits = false;
+  }
+
+  boolean expectsUnits() {
+    return !expectedUnits.isEmpty();
   }
 
   private boolean isLeaving(int slot) {
@@ -139,8 +149,16 @@ final class Balancer {
     }
   }
 
+  /**
+   * Of two leaving holders, the lower slot gives way. Once it is vacant, the other one gets a
+   * staying partner.
+   */
+  private boolean mayMove(int sender, int receiver) {
+    return !isLeaving(receiver) || (isLeaving(sender) && sender < receiver);
+  }
+
   private boolean isMovable(HeldUnit unit) {
-    if (!unit.isOwned() || unit.isRequested || isLeaving(unit.otherHolder)) {
+    if (!unit.isOwned() || unit.isRequested || !mayMove(grid.getLocalSlot(), unit.otherHolder)) {
       return false;
     }
     Epoch epoch = links.getEpoch();
@@ -242,7 +260,9 @@ final class Balancer {
         if (expectedUnits.contains(unit)) {
           return;
         }
-        if (!isLeaving(grid.getLocalSlot())
+        if (acceptsUnits
+            && !board.isAbsent(grid.getLocalSlot())
+            && mayMove(unit.otherHolder, grid.getLocalSlot())
             && (isUrgent
                 ? loader.hasBlock(unit)
                 : !isSlow() && !loader.isPreparing() && canAccept(unit, move.getCycle()))) {

@@ -64,10 +64,10 @@ final class CheckpointTimer {
             || ageNanos >= STALL_FACTOR * stepCount * stepNanos.getAsLong());
   }
 
-  /** A recovery exchanges totals anyway, so each earlier loss halves the rounds that it awaits. */
-  boolean isDueAtRecovery(long round, int lossCount) {
+  /** A recovery exchanges totals anyway, so each recent loss halves the rounds that it awaits. */
+  boolean isDueAtRecovery(long round, double lossCount) {
     return lossCount > 0
-        && round - snapshotRound > Math.scalb((double) DEFAULT_MIN_INTERVAL_STEPS, -lossCount);
+        && round - snapshotRound > DEFAULT_MIN_INTERVAL_STEPS * Math.pow(0.5, lossCount);
   }
 
   void onSnapshotStarted(long round) {

@@ -22,6 +22,7 @@ import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.TuningSwitches;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ final class Driver
 
   private final Solver solver;
   private final EpochRoot root;
+  private final Departures departures;
   private final Scheduler scheduler;
 
   private boolean isScheduling;
@@ -153,6 +155,8 @@ final class Driver
             solver,
             solveTimer,
             this::startEpoch);
+    departures =
+        new Departures(grid, links, board, exchange, planner, root, this::isSettled, onEvent);
     EagerTasks tasks =
         new EagerTasks(grid, job, loop, executor, links, board, inboxes, table, runner, this);
     scheduler =
@@ -198,7 +202,7 @@ final class Driver
     WorkerStatus.Builder status =
         WorkerStatus.newBuilder()
             .setResidual(runner.estimateResidual())
-            .setBalance(links.getBalance())
+            .setBalance(departures.getBalance())
             .setIsCongested(inboxes.isCongested())
             .setHopNanos(scheduler.getHopNanos());
     balancer.addLoad(status);
@@ -219,7 +223,11 @@ final class Driver
     solver.startEpoch();
     root.startEpoch(epoch);
     recovery.startEpoch(epoch);
+    departures.startEpoch(epoch);
     table.startEpoch(epoch);
+    if (table.hasUndecidableUnit()) {
+      recovery.recordUndecidableOwner();
+    }
     memory.updateCacheBudget();
     runner.startEpoch(epoch);
 
@@ -268,7 +276,7 @@ final class Driver
         case BACKUP ->
             Backups.storeBackup(
                 table.getUnit(message.getBackup().getUnit()), message.getBackup(), payload);
-        case CLAIMS, FRAME, DIRECTIVE, MOVE, GATHERED_UNIT, CORRECTED_UNIT -> {
+        case CLAIMS, FRAME, DIRECTIVE, MOVE, GATHERED_UNIT, CORRECTED_UNIT, DEPARTURE -> {
           if (isCurrent) {
             onCurrentMessage(sender, message, payload);
           } else if (hasChangesOfEarlierStep(message)) {
@@ -301,6 +309,8 @@ final class Driver
       solver.onPart(sender, message.getGatheredUnit(), payload);
     } else if (message.hasCorrectedUnit()) {
       solver.onCorrection(table.getUnit(message.getCorrectedUnit()), payload);
+    } else if (message.hasDeparture()) {
+      departures.onDeparture(sender, message.getDeparture());
     } else {
       balancer.onMove(message.getMove());
     }
@@ -313,26 +323,38 @@ final class Driver
       return;
     }
     handleEvent(() -> {
-      if (current.getReplacementEpoch() == current.getEpoch()) {
-        grid.updateHolders();
-        table.updateUnits();
-        loader.fetchMissingBlocks();
-      }
       for (int slot : lostSlots) {
         recovery.recordLoss(slot, current.getEpoch(), previous.isLeaving(slot));
         resetSlot(slot);
       }
 
       IntStream.of(current.listBoundSlots(previous)).forEach(this::resetSlot);
+      if (current.getReplacementEpoch() == current.getEpoch()) {
+        updateHolders();
+      }
       board.markChanged();
       recovery.recoverIfResponsible();
     });
+  }
+
+  /** If the epoch can continue without the replaced slot, the unit's other holder owns it. */
+  private void updateHolders() {
+    grid.updateHolders();
+    List<HeldUnit> addedUnits = table.updateUnits();
+    if (!recovery.isOutdated()) {
+      addedUnits.forEach(table::releaseUnit);
+    }
+    if (table.hasUndecidableUnit()) {
+      recovery.recordUndecidableOwner();
+    }
+    loader.fetchMissingBlocks();
   }
 
   private void resetSlot(int slot) {
     board.resetSlot(slot);
     links.resetSlot(slot);
     exchange.resetSlot(slot);
+    departures.resetSlot(slot);
     // The backups were in the memory of the slot's previous worker.
     table.listUnits().stream()
         .filter(unit -> unit.otherHolder == slot)
@@ -365,6 +387,11 @@ final class Driver
     if (Solver.hasSolve(links.getEpoch())) {
       solver.gatherUnit(unit);
     }
+  }
+
+  @Override
+  public double countRecentLosses() {
+    return planner.countRecentLosses();
   }
 
   @Override
@@ -455,26 +482,36 @@ final class Driver
       balancer.sendUnstartedUnits();
     }
     runner.advanceUnits();
+    departures.confirmRequests();
+    reportHandoverIfDone();
     scheduler.startTasks();
     if (!exchange.hasUnsentBatches()) {
       while (writer.startWrite()) {
         // The blocks follow the counted exchange, for which all other workers wait.
       }
     }
-    reportHandoverIfDone();
   }
 
-  /** The death of a worker without units and blocks to write costs one global round. */
+  private boolean isSettled() {
+    return table.hasReached(HeldUnit.Phase.READY)
+        && !balancer.expectsUnits()
+        && runner.hasSentReports()
+        && !exchange.hasQueuedBatches()
+        && root.isIdle();
+  }
+
   private void reportHandoverIfDone() {
     if (!hasHandedOver
         && grid.getPlacement().isLeaving(grid.getLocalSlot())
         && !hasFixedRoundCount()
         && balancer.isEmpty()
+        && departures.advanceLocalDeparture()
         && runner.hasSentReports()
         && writer.isIdle()
         && !runner.isAwaitingCertificate()
         && !root.isCommitting()) {
       hasHandedOver = true;
+      balancer.stopAcceptingUnits();
       context.reportHandedOver();
     }
   }

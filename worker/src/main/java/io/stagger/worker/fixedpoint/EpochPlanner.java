@@ -22,6 +22,8 @@ final class EpochPlanner {
   /** The low bits of an epoch's id name the worker that has started it. */
   private static final int BINDING_BITS = 24;
 
+  private static final int LOSS_HALF_LIFE_ROUNDS = 16;
+
   private final Grid grid;
   private final UnitJob job;
   private final Links links;
@@ -71,9 +73,14 @@ final class EpochPlanner {
     hasUnconfirmedSnapshot = isUnconfirmed;
   }
 
-  /** A recovery exchanges totals anyway, so it repeats the snapshot that it may abandon. */
+  /**
+   * A recovery exchanges totals anyway, so it repeats the snapshot that it may abandon, and takes
+   * the one that a new grid awaits.
+   */
   Epoch.Snapshot chooseRecoverySnapshot() {
-    return hasUnconfirmedSnapshot ? Epoch.Snapshot.CHECKPOINT : Epoch.Snapshot.NONE;
+    return hasUnconfirmedSnapshot || grid.getPlacement().isHandoverRequested()
+        ? Epoch.Snapshot.CHECKPOINT
+        : Epoch.Snapshot.NONE;
   }
 
   /** Later epochs get at least {@code epochId}, which is the sequence of their commits. */
@@ -86,6 +93,12 @@ final class EpochPlanner {
     boolean isEager = links.getEpoch().getSchedule() == Epoch.Schedule.EAGER;
     return progress.getRounds()
         + (isEager ? Math.ceilDiv(board.countTasks(), grid.getUnitCount()) : 0);
+  }
+
+  /** Counts the losses without notice, each with a weight that decays with its age in rounds. */
+  double countRecentLosses() {
+    long age = Math.max(0, countRounds() - progress.getLossRound());
+    return progress.getRecentLossCount() * Math.pow(0.5, (double) age / LOSS_HALF_LIFE_ROUNDS);
   }
 
   long countExchanges() {
@@ -203,6 +216,16 @@ final class EpochPlanner {
             && IntStream.range(0, grid.getSlotCount()).noneMatch(placement::isLeaving)
             && next.getMovedUnitsList().stream()
                 .allMatch(unit -> next.getExcludedSlotsList().contains(grid.getHome(unit))));
+  }
+
+  /** Returns {@code epoch} as a joiner must see it after the departure of {@code slot}. */
+  Epoch.Builder excludeSlot(Epoch epoch, int slot) {
+    BitSet excludedSlots = Grid.toBitSet(epoch.getExcludedSlotsList());
+    excludedSlots.and(board.copyAbsentSlots());
+    excludedSlots.set(slot);
+    return addSlots(
+        epoch.toBuilder().clearExcludedSlots().clearAvoidedSlots().clearMovedUnits(),
+        excludedSlots);
   }
 
   private Epoch.Builder addSlots(Epoch.Builder epoch, BitSet excludedSlots) {

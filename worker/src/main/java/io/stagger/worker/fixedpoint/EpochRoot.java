@@ -37,6 +37,8 @@ final class EpochRoot {
   /** Only constant aggregates converge under any delay. */
   private static final int MAX_FRESH_ROUNDS = 12;
 
+  private static final Certificate NO_BOUND = new Certificate(Double.POSITIVE_INFINITY, 1);
+
   /** What the root has received for one epoch. */
   private static final class Round {
     final Epoch epoch;
@@ -115,6 +117,26 @@ final class EpochRoot {
     } else if (epoch.getIsRecovery()) {
       snapshot = null;
     }
+  }
+
+  /** Continues {@code epoch} for a root that has left after it {@linkplain #isIdle was idle}. */
+  void adoptEpoch(Epoch epoch, Progress progress) {
+    round = new Round(epoch, loop.nanoTime());
+    round.published = Report.getDefaultInstance();
+    round.certificate = epoch.getContent() == Epoch.Content.TOTALS ? NO_BOUND : null;
+    improvementNanos = loop.nanoTime();
+    planner.setProgress(progress);
+    planner.setHasUnconfirmedSnapshot(false);
+  }
+
+  void releaseEpoch() {
+    round = null;
+  }
+
+  /** Returns whether this worker awaits no report, solve or commit as a root. */
+  boolean isIdle() {
+    return snapshot == null
+        && (round == null || (round.published != null && isRunningTasks(round) && solver.isIdle()));
   }
 
   boolean isRoot() {
@@ -198,7 +220,7 @@ final class EpochRoot {
       return certificate;
     }
     if (epoch.getIsRecovery() && epoch.getSnapshot() != Epoch.Snapshot.FINAL) {
-      return new Certificate(Double.POSITIVE_INFINITY, 1);
+      return NO_BOUND;
     }
     throw StaggerException.invalidInput(
         "reduceGlobal returned errorBound %s and resultScale %s, expected numbers"

@@ -49,6 +49,9 @@ final class Exchange {
 
   private static final int MAX_WITHHELD_PERIODS = 8;
 
+  /** A frame leaves a rounding remainder that is about this many times smaller than its change. */
+  private static final double DRAIN_PASS_FACTOR = 128;
+
   /** The fixed cost of a message, as the bytes that take as long to send. */
   private static final int MESSAGE_COST_BYTES = 4096;
 
@@ -75,6 +78,7 @@ final class Exchange {
     boolean isEncoding;
 
     int flushCount;
+    int drainCount;
     long flushNanos;
     long sendNanos;
     long frameBytes;
@@ -144,7 +148,10 @@ final class Exchange {
 
   /** With {@code keepsChanges}, the new epoch continues the additive state. */
   void startEpoch(boolean keepsChanges) {
-    lanes.values().forEach(lane -> lane.batches.clear());
+    for (Lane lane : lanes.values()) {
+      lane.batches.clear();
+      lane.drainCount = 0;
+    }
     batchCount = 0;
     changeFrameCount = 0;
     inboxes.clearSections(keepsChanges);
@@ -161,6 +168,10 @@ final class Exchange {
 
   private int getLaneIndex(int peer, int unit) {
     return peer * lanesPerLink + unit % lanesPerLink;
+  }
+
+  private Map<Integer, Lane> getLanes(int peer) {
+    return lanes.subMap(peer * lanesPerLink, (peer + 1) * lanesPerLink);
   }
 
   private Lane getLane(int peer, int unit) {
@@ -317,7 +328,36 @@ final class Exchange {
                 * (double) (nowNanos - lane.flushNanos)
                 / (double) (lane.frameBytes + MESSAGE_COST_BYTES)));
     return startFlushes(
-        candidates.stream().limit(maxLaneCount).map(this::planChangeFlush).toList());
+        candidates.stream()
+            .limit(maxLaneCount)
+            .map(lane -> planChangeFlush(lane, board.getResidual()))
+            .toList());
+  }
+
+  /**
+   * Starts tasks that send all changes of a worker which gets no more, and their rounding
+   * remainders until these are negligible beside the tolerance. Returns whether it has sent them.
+   */
+  boolean drainChanges() {
+    updatePendingChanges();
+    double passCount =
+        job.getMode() == ExchangeMode.CHANGES
+            ? 1 + Math.max(1, -Math.log(job.getJob().getTolerance()) / Math.log(DRAIN_PASS_FACTOR))
+            : Double.POSITIVE_INFINITY;
+    List<Lane> pendingLanes =
+        lanes.values().stream()
+            .filter(lane ->
+                hasQueuedChanges(lane) || (lane.pendingChange > 0 && lane.drainCount < passCount))
+            .toList();
+    List<Lane> readyLanes =
+        pendingLanes.stream().filter(lane -> isWritable(lane) && isAccepting(lane)).toList();
+    int batchSize = Math.ceilDiv(readyLanes.size(), executor.getThreadCount());
+    for (int from = 0; from < readyLanes.size() && executor.hasFreeThread(); from += batchSize) {
+      List<Lane> batch = readyLanes.subList(from, Math.min(readyLanes.size(), from + batchSize));
+      batch.forEach(lane -> lane.drainCount++);
+      startFlushes(batch.stream().map(lane -> planChangeFlush(lane, 0)).toList());
+    }
+    return pendingLanes.isEmpty() && !isEncoding() && inboxes.listCountedUnits().length == 0;
   }
 
   /** The receiver's hops may be longer than {@code intervalNanos}. */
@@ -465,7 +505,8 @@ final class Exchange {
     }
   }
 
-  private Plan planChangeFlush(Lane lane) {
+  /** Changes that are negligible beside {@code residual} stay behind. */
+  private Plan planChangeFlush(Lane lane, double residual) {
     boolean isBypassed = board.getRoutes().getRelay(lane.peer) != grid.getLocalSlot();
     List<Flush.Forward> forwards = new ArrayList<>();
     for (int unit : lane.forwardedUnits) {
@@ -476,17 +517,17 @@ final class Exchange {
         new Flush(
             lane.sentLists,
             table.listOutlets(),
-            lane.flushCount++ % groupRounds == 0
+            lane.flushCount++ % groupRounds == 0 || lane.drainCount > 0
                 ? lane.units
                 : IntStream.of(lane.units)
                     .filter(unit -> grid.getUnitGroup(unit) == grid.getLocalGroup())
                     .toArray(),
             forwards,
             links.getEpoch().getGeneration(),
-            board.getResidual(),
+            residual,
             isBypassed ? Flush.Kind.LAST_CHANGES : Flush.Kind.ALL_CHANGES);
     lane.flushNanos = loop.nanoTime();
-    lane.flushResidual = board.getResidual();
+    lane.flushResidual = residual;
     return new Plan(
         lane, flush, Frame.getDefaultInstance(), lane.pendingChange - lane.withheldChange);
   }
@@ -528,9 +569,7 @@ final class Exchange {
   private void finishFlush(Plan plan, Flush.Result result, long epochId, List<Runnable> senders) {
     Lane lane = plan.lane();
     lane.isEncoding = false;
-    if (!lanes
-        .subMap(lane.peer * lanesPerLink, (lane.peer + 1) * lanesPerLink)
-        .containsValue(lane)) {
+    if (!getLanes(lane.peer).containsValue(lane)) {
       return;
     }
     boolean isRemote = lane.peer != grid.getLocalSlot();
@@ -586,8 +625,16 @@ final class Exchange {
     return encodingCount > 0;
   }
 
+  boolean isEncodingFor(int peer) {
+    return getLanes(peer).values().stream().anyMatch(lane -> lane.isEncoding);
+  }
+
+  boolean hasQueuedBatches() {
+    return batchCount > 0;
+  }
+
   boolean hasUnsentBatches() {
-    return batchCount > 0 || encodingCount > 0;
+    return hasQueuedBatches() || isEncoding();
   }
 
   /**

@@ -14,7 +14,10 @@ final class Grid {
     HOME_UNITS(0),
     RELAY(1),
     /** The home units that had moved away when the others were indexed. */
-    LATE_HOME_UNITS(2);
+    LATE_HOME_UNITS(2),
+
+    /** The units of one takeover. A worker has up to {@link #MAX_TAKEOVER_SOURCES} of these. */
+    TAKEOVER(3);
 
     private final int offset;
 
@@ -22,6 +25,8 @@ final class Grid {
       this.offset = offset;
     }
   }
+
+  static final int MAX_TAKEOVER_SOURCES = 16;
 
   private final Topology topology;
   private final int localSlot;
@@ -87,6 +92,12 @@ final class Grid {
   /** Returns the id of this worker's target lists of {@code source}, unique in the attempt. */
   int getSourceId(Source source) {
     return Source.values().length * getBindingNumber() + source.offset;
+  }
+
+  /** As {@link #getSourceId} for this worker's takeover with {@code ordinal}. */
+  int getTakeoverSourceId(int ordinal) {
+    return Source.values().length * (MAX_TAKEOVER_SOURCES * getBindingNumber() + ordinal)
+        + Source.TAKEOVER.offset;
   }
 
   int getSlotCount() {

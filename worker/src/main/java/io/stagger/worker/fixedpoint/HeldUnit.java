@@ -44,7 +44,10 @@ final class HeldUnit {
   final int index;
 
   /** A live slot may take the place of a vacant one. */
-  int otherHolder;
+  int otherHolder = -1;
+
+  /** The placement epoch since which the unit has had these two holders, or a later one. */
+  int holderEpoch;
 
   /** The length of the unit's block, which estimates its work before it is open. */
   final long cost;
@@ -71,6 +74,10 @@ final class HeldUnit {
   boolean hasRequestedBlock;
   boolean hasRequestedInputs;
   boolean hasRequestedCheckpoint;
+
+  /** Whether tasks have started to derive an index that the unit shares with others. */
+  boolean hasSharedIndex;
+
   @Nullable Inputs inputs;
   @Nullable Unit unit;
   @Nullable BlockContent content;

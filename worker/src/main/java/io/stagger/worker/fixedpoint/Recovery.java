@@ -1,9 +1,11 @@
 package io.stagger.worker.fixedpoint;
 
 import io.stagger.worker.fixedpoint.proto.Epoch;
+import io.stagger.worker.fixedpoint.proto.Progress;
 import io.stagger.worker.runtime.FailureDetector;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -76,20 +78,26 @@ final class Recovery {
     }
   }
 
+  /** The current epoch precedes the holders of one of this worker's units, so it has no owner. */
+  void recordUndecidableOwner() {
+    minPlacementEpoch = Math.max(minPlacementEpoch, grid.getPlacement().getReplacementEpoch());
+  }
+
   /** Must precede the reset of the slot's status. The loss of an absent worker changes nothing. */
   void recordLoss(int slot, int placementEpoch, boolean hadNotice) {
     lossEpochs[slot] = placementEpoch;
     hasUncountedLoss |= !hadNotice;
-    if (!board.isAbsent(slot)) {
+    if (!board.isExpendable(slot) || slot == links.getEpoch().getRoot()) {
       minPlacementEpoch = lossEpochs[slot];
     }
   }
 
-  private boolean isOutdated() {
-    int placementEpoch = links.getEpoch().getPlacementEpoch();
+  /** Returns whether the current epoch cannot continue. */
+  boolean isOutdated() {
+    Epoch epoch = links.getEpoch();
     // A worker that has joined waits in an epoch that precedes every placement.
-    return placementEpoch < minPlacementEpoch
-        || (placementEpoch >= 0 && placementEpoch < grid.getPlacement().getReplacementEpoch());
+    return epoch.getPlacementEpoch() < minPlacementEpoch
+        || (epoch.getId() >= 0 && !grid.getPlacement().isLive(epoch.getRoot()));
   }
 
   /**
@@ -100,7 +108,8 @@ final class Recovery {
     int responsibleSlot =
         IntStream.concat(IntStream.of(root), IntStream.of(grid.listSlots(grid.getGroup(root))))
             .filter(slot -> !board.isAbsent(slot))
-            .findFirst()
+            .boxed()
+            .min(Comparator.comparing(grid.getPlacement()::isLeaving))
             .orElse(-1);
     if (isOutdated() && responsibleSlot == grid.getLocalSlot()) {
       epochStarter.accept(planRecovery(planner.chooseExcludedSlots()).build());
@@ -148,19 +157,20 @@ final class Recovery {
 
   /** Drops the least estimate and bound, because units may return to older values. */
   Epoch.Builder planRecovery(BitSet excludedSlots) {
-    int lossCount = planner.getProgress().getLossCount();
+    double lossCount = planner.countRecentLosses();
+    long round = planner.countRounds();
     // The units of a vacant slot have no backup, so a further loss returns some to the checkpoint.
     Epoch.Snapshot snapshot =
-        hasUncountedLoss && timer.isDueAtRecovery(planner.countRounds(), lossCount)
+        hasUncountedLoss && timer.isDueAtRecovery(round, lossCount)
             ? Epoch.Snapshot.CHECKPOINT
             : planner.chooseRecoverySnapshot();
     Epoch.Builder epoch =
         planner.planNextEpoch(Epoch.Content.TOTALS, snapshot, excludedSlots).setIsRecovery(true);
-    epoch
-        .getProgressBuilder()
-        .clearMinEstimate()
-        .clearFailedBound()
-        .setLossCount(lossCount + (hasUncountedLoss ? 1 : 0));
+    Progress.Builder progress = epoch.getProgressBuilder().clearMinEstimate().clearFailedBound();
+    // The leader may record one burst in several changes, and no work is lost between them.
+    if (hasUncountedLoss && (lossCount == 0 || round > progress.getLossRound())) {
+      progress.setRecentLossCount(lossCount + 1).setLossRound(round);
+    }
     return epoch;
   }
 }

@@ -37,6 +37,7 @@ final class Solver {
   private final Map<Integer, Part> parts = new TreeMap<>();
 
   private boolean hasMissedTolerance;
+  private boolean hasSentCorrections;
 
   Solver(Grid grid, UnitJob job, TaskExecutor executor, Links links, Runnable onEvent) {
     this.grid = grid;
@@ -55,6 +56,12 @@ final class Solver {
     waitingUnits.clear();
     parts.clear();
     hasMissedTolerance = false;
+    hasSentCorrections = false;
+  }
+
+  /** Returns whether this worker, as the root, has no solve to finish. */
+  boolean isIdle() {
+    return !hasMissedTolerance || hasSentCorrections || !hasSolve(links.getEpoch());
   }
 
   /** {@code unit} has just applied the totals of this epoch. */
@@ -111,6 +118,7 @@ final class Solver {
             GatheredSystem.computeCorrections(
                 job.getJob()::isValidValue, completeParts.stream().map(Part::payload).toList()),
         corrections -> {
+          hasSentCorrections |= epochId == links.getEpoch().getId();
           for (int unit = 0;
               epochId == links.getEpoch().getId() && unit < corrections.size();
               unit++) {

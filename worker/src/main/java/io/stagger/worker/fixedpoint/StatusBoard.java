@@ -136,6 +136,11 @@ final class StatusBoard {
   private final BitSet absentSlots = new BitSet();
   private final BitSet slowSlots = new BitSet();
 
+  /** The slots whose {@linkplain Departures departure} has started, and those whose has ended. */
+  private final BitSet departingSlots = new BitSet();
+
+  private final BitSet departedSlots = new BitSet();
+
   /** The peers in other groups whose last status from this worker said that it is congested. */
   private final BitSet blockedPeers = new BitSet();
 
@@ -191,6 +196,8 @@ final class StatusBoard {
     if (epoch.hasConstantTotals()) {
       setConstantTotals(TotalsCodec.decodeTotals(epoch.getConstantTotals()));
     }
+    departingSlots.clear();
+    departedSlots.clear();
     absentSlots.clear();
     absentSlots.or(Grid.toBitSet(epoch.getExcludedSlotsList()));
     movedUnits.clear();
@@ -223,7 +230,23 @@ final class StatusBoard {
     blockedPeers.clear(slot);
     absentSlots.set(slot);
     slowSlots.clear(slot);
+    if (grid.getPlacement().isLive(slot)) {
+      departingSlots.clear(slot);
+      departedSlots.clear(slot);
+    }
     routes = null;
+    markChanged();
+  }
+
+  /** The worker of {@code slot} has no units, and gets none in this epoch. */
+  void markDeparting(int slot) {
+    setFlag(departingSlots, slot, true);
+  }
+
+  /** The worker of {@code slot} has no changes and no role either. */
+  void markDeparted(int slot) {
+    markDeparting(slot);
+    departedSlots.set(slot);
     markChanged();
   }
 
@@ -297,7 +320,9 @@ final class StatusBoard {
     workers[sender] = message.getWorkerStatus();
     if (grid.isInLocalGroup(sender)) {
       groupVersion++;
-      setFlag(absentSlots, sender, false);
+      // A worker that is leaving takes no units back.
+      setFlag(
+          absentSlots, sender, absentSlots.get(sender) && grid.getPlacement().isLeaving(sender));
       setFlag(slowSlots, sender, workers[sender].getIsSlow());
       message.getUnitStatusesList().forEach(status -> applyUnitStatus(sender, status));
     } else if (message.hasGroupStatus()) {
@@ -497,25 +522,47 @@ final class StatusBoard {
   }
 
   boolean isAbsent(int slot) {
-    return absentSlots.get(slot);
+    return absentSlots.get(slot) || departingSlots.get(slot);
+  }
+
+  /** Returns whether the current epoch would lose nothing with the worker of {@code slot}. */
+  boolean isExpendable(int slot) {
+    return absentSlots.get(slot) || departedSlots.get(slot);
+  }
+
+  boolean isSlow(int slot) {
+    return slowSlots.get(slot);
   }
 
   BitSet copyAbsentSlots() {
-    return (BitSet) absentSlots.clone();
+    BitSet slots = (BitSet) absentSlots.clone();
+    slots.or(departingSlots);
+    return slots;
   }
 
   BitSet copySlowSlots() {
     return (BitSet) slowSlots.clone();
   }
 
+  /** A departure overrides the statuses, which may precede the moves of its units. */
   BitSet copyMovedUnits() {
-    return (BitSet) movedUnits.clone();
+    BitSet units = (BitSet) movedUnits.clone();
+    for (int slot : departingSlots.stream().toArray()) {
+      for (int unit : grid.listUnits(grid.getGroup(slot))) {
+        if (grid.getHome(unit) == slot || grid.getStandby(unit) == slot) {
+          units.set(unit, grid.getHome(unit) == slot);
+        }
+      }
+    }
+    return units;
   }
 
   /** Returns the same object until a route changes. */
   Routes getRoutes() {
     if (routes == null) {
-      routes = new Routes(grid, grid.combineAvoidedSlots(absentSlots, slowSlots), movedUnits);
+      routes =
+          new Routes(
+              grid, grid.combineAvoidedSlots(copyAbsentSlots(), slowSlots), copyMovedUnits());
     }
     return routes;
   }

@@ -17,6 +17,7 @@ import io.stagger.worker.fixedpoint.unit.UnitJob;
 import io.stagger.worker.fixedpoint.unit.UnitTotals;
 import io.stagger.worker.runtime.PartitionLoader;
 import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.StageBlocks;
 import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.StageControl;
@@ -33,6 +34,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -67,12 +69,16 @@ final class UnitLoader {
   private boolean hasStartedHomeIndex;
 
   private boolean hasHomeIndex;
-  private List<HeldUnit> indexedHomeUnits = List.of();
 
   /** The other home units share a second index, since each outbox sends sections to all units. */
   private boolean needsLateIndex;
 
   private boolean hasStartedLateIndex;
+
+  private int takeoverIndexCount;
+
+  /** The units that wait for the leader's answer, which has the whole manifest. */
+  private final List<HeldUnit> unitsAwaitingCommit = new ArrayList<>();
 
   /** The length of the blocks whose units are being opened. */
   private long openingBytes;
@@ -183,14 +189,50 @@ final class UnitLoader {
 
   /** Starts one task, and returns whether there was one. */
   boolean startTask() {
-    return startOwnedUnitTask() || (needsLateIndex && !hasStartedLateIndex && startLateIndexTask());
+    return startOwnedUnitTask()
+        || startTakeoverIndexTask()
+        || (needsLateIndex && !hasStartedLateIndex && startLateIndexTask());
+  }
+
+  /** Returns whether {@code unit} has no index, and will not get that of the home units. */
+  private boolean needsOtherIndex(HeldUnit unit) {
+    return unit.sourceIndex == null
+        && !unit.hasSharedIndex
+        && (!table.isHome(unit) || hasStartedHomeIndex);
+  }
+
+  /** Returns whether this worker has or expects {@code unit} because its other holder is gone. */
+  private boolean needsTakeoverIndex(HeldUnit unit) {
+    Placement placement = grid.getPlacement();
+    return needsOtherIndex(unit)
+        && takeoverIndexCount < Grid.MAX_TAKEOVER_SOURCES
+        && hasBlock(unit)
+        && (placement.isLeaving(unit.otherHolder)
+            ? unit.isOwned() || !placement.isLeaving(grid.getLocalSlot())
+            : unit.isOwned() && board.isAbsent(unit.otherHolder));
+  }
+
+  /** The units of one takeover share an index, since each outbox sends sections to all units. */
+  private boolean startTakeoverIndexTask() {
+    List<HeldUnit> units = table.listUnits().stream().filter(this::needsTakeoverIndex).toList();
+    return startSharedIndexTask(units, () -> grid.getTakeoverSourceId(takeoverIndexCount++));
   }
 
   private boolean startLateIndexTask() {
     List<HeldUnit> units =
         table.listUnits().stream()
-            .filter(unit -> table.isHome(unit) && unit.sourceIndex == null)
+            .filter(unit -> table.isHome(unit) && needsOtherIndex(unit))
             .toList();
+    return startSharedIndexTask(
+        units,
+        () -> {
+          hasStartedLateIndex = true;
+          return grid.getSourceId(Grid.Source.LATE_HOME_UNITS);
+        });
+  }
+
+  /** Opens one of {@code units}, or else indexes them all. Returns whether a task has started. */
+  private boolean startSharedIndexTask(List<HeldUnit> units, IntSupplier sourceIdAllocator) {
     for (HeldUnit unit : units) {
       if (unit.unit == null && !unit.isBusy && startUnitTask(unit)) {
         return true;
@@ -199,8 +241,7 @@ final class UnitLoader {
     if (units.isEmpty() || units.stream().anyMatch(unit -> unit.unit == null)) {
       return false;
     }
-    hasStartedLateIndex = true;
-    deriveIndex(Grid.Source.LATE_HOME_UNITS, units);
+    deriveIndex(sourceIdAllocator.getAsInt(), units, () -> {});
     return true;
   }
 
@@ -270,9 +311,7 @@ final class UnitLoader {
           (_, _) -> {});
       return true;
     }
-    boolean needsOwnIndex =
-        !table.isHome(unit) || (hasStartedHomeIndex && !indexedHomeUnits.contains(unit));
-    if (unit.sourceIndex == null && needsOwnIndex) {
+    if (needsOtherIndex(unit) && !needsTakeoverIndex(unit)) {
       submitTask(
           unit,
           "index",
@@ -387,9 +426,15 @@ final class UnitLoader {
     unit.hasRequestedCheckpoint = true;
     if (links.getEpoch().getId() == 0) {
       readCheckpoint(unit, assignment.getCheckpoint());
-    } else {
+      return;
+    }
+    unitsAwaitingCommit.add(unit);
+    if (unitsAwaitingCommit.size() == 1) {
       control.fetchLastCommit(commit -> {
-        readCheckpoint(unit, requireNonNullElse(commit.checkpoint(), assignment.getCheckpoint()));
+        Manifest checkpoint = requireNonNullElse(commit.checkpoint(), assignment.getCheckpoint());
+        List<HeldUnit> units = List.copyOf(unitsAwaitingCommit);
+        unitsAwaitingCommit.clear();
+        units.forEach(awaiting -> readCheckpoint(awaiting, checkpoint));
         onEvent.run();
       });
     }
@@ -402,18 +447,17 @@ final class UnitLoader {
 
   private void deriveHomeIndex(List<HeldUnit> units) {
     hasStartedHomeIndex = true;
-    indexedHomeUnits = units;
     if (units.isEmpty()) {
       hasHomeIndex = true;
       return;
     }
-    deriveIndex(Grid.Source.HOME_UNITS, units);
+    deriveIndex(grid.getSourceId(Grid.Source.HOME_UNITS), units, () -> hasHomeIndex = true);
   }
 
-  private void deriveIndex(Grid.Source source, List<HeldUnit> units) {
+  private void deriveIndex(int sourceId, List<HeldUnit> units, Runnable onDerived) {
+    units.forEach(unit -> unit.hasSharedIndex = true);
     SourceIndex.Builder builder =
-        SourceIndex.builder(
-            job, grid.getSourceId(source), units.stream().map(HeldUnit::getUnit).toList());
+        SourceIndex.builder(job, sourceId, units.stream().map(HeldUnit::getUnit).toList());
     List<Runnable> readTasks = builder.listReadTasks();
     runInParallel(
         IntStream.range(0, units.size())
@@ -429,7 +473,7 @@ final class UnitLoader {
                         "index",
                         builder::build,
                         index -> {
-                          hasHomeIndex = true;
+                          onDerived.run();
                           units.forEach(unit -> unit.sourceIndex = index);
                           onEvent.run();
                         })));

@@ -38,6 +38,8 @@ final class UnitRunner {
   interface Listener {
     void onEvent();
 
+    double countRecentLosses();
+
     /** {@code unit} has the exact inbound sums of this epoch, and has run no task since. */
     void onTotalsApplied(HeldUnit unit);
 
@@ -395,6 +397,7 @@ final class UnitRunner {
   private boolean acceptsBackup(HeldUnit unit) {
     return !unit.isSendingBackup
         && !board.isAbsent(unit.otherHolder)
+        && !grid.getPlacement().isLeaving(unit.otherHolder)
         && job.getJob().getFixedRoundCount() == 0;
   }
 
@@ -462,7 +465,7 @@ final class UnitRunner {
           board.markChanged();
           if (epochId == links.getEpoch().getId()) {
             if (result.backup() != null) {
-              Backups.sendBackup(links, unit, result.backup());
+              Backups.sendBackup(links, unit, result.backup(), listener.countRecentLosses());
             }
             onResult.accept(result, nanos);
           }

@@ -51,14 +51,20 @@ final class UnitTable {
     updateUnits();
   }
 
-  /** Follows the holders of the grid. An added unit has no owner until the next epoch. */
-  void updateUnits() {
+  /** Follows the holders of the grid. Returns the added units, which have no owner yet. */
+  List<HeldUnit> updateUnits() {
+    int previousCount = units.size();
     for (int index : grid.listUnits(grid.getLocalGroup())) {
       if (grid.isHeld(index)) {
-        unitsByIndex.computeIfAbsent(index, this::addUnit).otherHolder =
-            grid.getOtherHolder(index, grid.getLocalSlot());
+        int otherHolder = grid.getOtherHolder(index, grid.getLocalSlot());
+        HeldUnit unit = unitsByIndex.computeIfAbsent(index, this::addUnit);
+        if (unit.otherHolder != otherHolder) {
+          unit.otherHolder = otherHolder;
+          unit.holderEpoch = grid.getPlacement().getReplacementEpoch();
+        }
       }
     }
+    return List.copyOf(units.subList(previousCount, units.size()));
   }
 
   private HeldUnit addUnit(int index) {
@@ -66,9 +72,15 @@ final class UnitTable {
     return units.getLast();
   }
 
-  /** Claims are valid only between workers that agree on the holders. Another epoch follows. */
-  private boolean precedesReplacement() {
-    return links.getEpoch().getPlacementEpoch() < grid.getPlacement().getReplacementEpoch();
+  /** Claims are valid only between workers that agree on the holders. */
+  private boolean precedesHolders(HeldUnit unit) {
+    return links.getEpoch().getPlacementEpoch() < unit.holderEpoch;
+  }
+
+  /** Returns whether only a later epoch can decide the owner of one of the units. */
+  boolean hasUndecidableUnit() {
+    return units.stream()
+        .anyMatch(unit -> unit.owner == HeldUnit.Owner.UNDECIDED && precedesHolders(unit));
   }
 
   List<HeldUnit> listUnits() {
@@ -165,7 +177,7 @@ final class UnitTable {
       unit.version = 0;
       unit.taskCount = 0;
       unit.residual = Double.POSITIVE_INFINITY;
-      if (!isExcluded && precedesReplacement()) {
+      if (!isExcluded && precedesHolders(unit)) {
         continue;
       }
       if (isExcluded || excludedSlots.get(unit.otherHolder)) {
@@ -181,9 +193,8 @@ final class UnitTable {
             .putRanks(unit.index, unit.claimedRank);
       }
     }
-    if ((epoch.getKeepsOwners() && countOwnedUnits() > 0)
-        || (!isExcluded && precedesReplacement())) {
-      // The frames of the counted exchange spread the epoch, or a later epoch replaces it.
+    if (epoch.getKeepsOwners() && countOwnedUnits() > 0) {
+      // The frames of the counted exchange spread the epoch.
       return;
     }
     for (int peer : grid.listSlots(grid.getLocalGroup())) {
@@ -206,11 +217,10 @@ final class UnitTable {
   }
 
   void applyClaims(int sender, Claims claims) {
-    if (precedesReplacement()) {
-      return;
-    }
     for (HeldUnit unit : units) {
-      if (unit.otherHolder == sender && unit.owner == HeldUnit.Owner.UNDECIDED) {
+      if (unit.otherHolder == sender
+          && unit.owner == HeldUnit.Owner.UNDECIDED
+          && !precedesHolders(unit)) {
         long otherRank = claims.getRanksOrDefault(unit.index, 0);
         decideOwner(
             unit, unit.claimedRank == otherRank ? isHome(unit) : unit.claimedRank > otherRank);

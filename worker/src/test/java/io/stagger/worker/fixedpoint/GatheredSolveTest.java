@@ -163,7 +163,7 @@ class GatheredSolveTest {
     fixture.harness.markLeaving((int) (seed % WORKER_COUNT));
 
     awaitCertifiedRanks(fixture);
-    assertThat(fixture.listRecoveries()).hasSize(1);
+    assertThat(fixture.listRecoveries()).isEmpty();
     assertThat(fixture.epochs.values())
         .anyMatch(
             epoch -> Solver.hasSolve(epoch) && epoch.getSnapshot() == Epoch.Snapshot.CHECKPOINT);

@@ -2,7 +2,10 @@ package io.stagger.worker.fixedpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.transport.proto.SyncMode;
 import io.stagger.worker.fixedpoint.proto.Epoch;
+import io.stagger.worker.stage.StageContext;
+import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +49,67 @@ class RepeatedLossTest {
     assertThat(fixture.listRecoveries())
         .extracting(Epoch::getSnapshot)
         .contains(Epoch.Snapshot.CHECKPOINT);
+  }
+
+  /** Without any loss, a unit has one backup in 16 tasks. */
+  @Test
+  void backupsBecomeRareOnceTheLossesEnd() {
+    fixture.spec.putParameters("damping", "0.96").putTuning("checkpoint-interval-millis", "999999");
+    fixture.spec.setSyncMode(SyncMode.SYNC_MODE_BARRIER).putTuning("hops-per-step", "1");
+    startJob();
+    for (int slot = 0; slot < 4; slot++) {
+      runRounds(2);
+      fixture.harness.killWorker(slot);
+      fixture.harness.bindWorker(slot);
+    }
+    runRounds(32);
+    int[] backupCount = {0};
+    fixture.filter =
+        (_, _, message) -> {
+          backupCount[0] += message.hasBackup() ? 1 : 0;
+          return true;
+        };
+    runRounds(16);
+
+    assertThat(fixture.harness.isFinished()).isFalse();
+    assertThat(backupCount[0]).isBetween(1, 4 * 6 * WORKER_COUNT);
+  }
+
+  @Test
+  void unitsWithoutBackupsShareOneRequestToTheLeader() {
+    int[] requestCount = {0};
+    fixture.contextDecorator =
+        context ->
+            (StageContext)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {StageContext.class},
+                    (_, method, arguments) -> {
+                      requestCount[0] += method.getName().equals("fetchLastCommit") ? 1 : 0;
+                      return method.invoke(context, arguments);
+                    });
+    fixture.harness.useGrid(2);
+    fixture.nanosPerWork = 10_000;
+    fixture.startAttempt();
+    runRounds(1);
+    fixture.harness.killWorker(WORKER_COUNT - 1);
+    fixture.awaitCertifiedRanks();
+
+    assertThat(requestCount[0]).isBetween(1, 3);
+  }
+
+  @Test
+  void recoveryIsTheCheckpointOfARequestedHandover() {
+    startJob();
+    runRounds(2);
+    fixture.harness.getProcess(0).kill();
+    fixture.harness.requestHandover();
+    fixture.harness.declareLost(0);
+    fixture.harness.awaitHandover();
+
+    assertThat(fixture.epochs.tailMap(1L).values())
+        .extracting(Epoch::getSnapshot)
+        .containsExactly(Epoch.Snapshot.CHECKPOINT);
   }
 
   @Test

@@ -190,7 +190,7 @@ final class GridSwitcher {
     UnitSlots units = stage.getUnitSlots();
     return !SlotBinder.hasStayingDomains(slots)
         || !IntStream.range(0, units.getUnitCount())
-            .allMatch(unit -> units.hasStayingSlot(unit, slots));
+            .allMatch(unit -> SlotBinder.canKeepUnit(stage, slots, units, unit));
   }
 
   private static boolean isCurrent(GridPlan plan, Collection<WorkerInfo> workers) {

@@ -3,6 +3,7 @@ package io.stagger.coordinator.core.scheduling;
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.metadata.SlotReplacer;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.SlotChange;
@@ -107,7 +108,17 @@ final class SlotBinder {
     return hasStayingDomains(slots)
         && IntStream.range(0, units.getUnitCount())
             .filter(unit -> units.homes()[unit] == slot || units.standbys()[unit] == slot)
-            .allMatch(unit -> units.hasStayingSlot(unit, slots));
+            .allMatch(unit -> canKeepUnit(stage, slots, units, unit));
+  }
+
+  /**
+   * Returns whether {@code unit} has a staying slot, or gets one when a leaving slot is vacated. A
+   * graph's unit can move between two leaving slots, so one of them can hand over.
+   */
+  static boolean canKeepUnit(JobStage stage, SlotTable slots, UnitSlots units, int unit) {
+    return units.hasStayingSlot(unit, slots)
+        || (stage.job().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH
+            && SlotReplacer.canReplaceSlot(stage, slots, units.homes()[unit]));
   }
 
   /** Returns whether the staying slots span enough failure domains to store a commit. */
@@ -132,7 +143,7 @@ final class SlotBinder {
       JobStage stage, SlotTable slots, List<WorkerInfo> eligible) {
     BitSet vacantSlots = slots.getLiveSlots();
     vacantSlots.flip(0, slots.getSlotCount());
-    if (vacantSlots.isEmpty() || slots.isHandoverRequested()) {
+    if (vacantSlots.isEmpty()) {
       return List.of();
     }
     Set<Long> members =
