@@ -30,6 +30,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final EventLoopGroup ioGroup;
   private final EventExecutor executor;
   private final Consumer<Throwable> onUncaughtException;
+  private final OverloadMeter overload = new OverloadMeter(System.nanoTime());
   private Consumer<? super OutOfMemoryError> onFailedAllocation;
   private volatile boolean closed;
 
@@ -99,9 +100,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public Cancellable schedule(Duration delay, Runnable action) {
-    Future<?> timer =
-        executor.schedule(() -> runGuarded(action), delay.toNanos(), TimeUnit.NANOSECONDS);
+    long dueNanos = nanoTime() + delay.toNanos();
+    Runnable measuredAction =
+        () -> {
+          overload.recordTimer(dueNanos, nanoTime());
+          runGuarded(action);
+        };
+    Future<?> timer = executor.schedule(measuredAction, delay.toNanos(), TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
+  }
+
+  @Override
+  public int getOverloadFactor() {
+    return overload.getFactor();
   }
 
   /** Drops the pending actions, closes the sockets of the loop and stops its threads. */

@@ -15,4 +15,12 @@ public interface EventLoop extends Executor {
   long currentTimeMillis();
 
   Cancellable schedule(Duration delay, Runnable action);
+
+  /**
+   * Returns 1, or more while this loop's timers keep firing late. Periodic work multiplies its
+   * interval by it, because it would otherwise fill a small share of a core. Call it on the loop.
+   */
+  default int getOverloadFactor() {
+    return 1;
+  }
 }

@@ -103,6 +103,11 @@ final class AttemptLoop implements EventLoop {
   }
 
   @Override
+  public int getOverloadFactor() {
+    return loop.getOverloadFactor();
+  }
+
+  @Override
   public void execute(Runnable action) {
     loop.execute(() -> runGuarded(action));
   }
