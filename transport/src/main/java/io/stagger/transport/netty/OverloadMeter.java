@@ -26,7 +26,8 @@ final class OverloadMeter {
     if (dueNanos - sampleNanos >= 0) {
       sampleNanos = nowNanos;
       double maxNanos = MAX_SAMPLE_RATIO * Math.max(meanDelayNanos, NORMAL_DELAY_NANOS);
-      meanDelayNanos += SAMPLE_WEIGHT * (Math.min(nowNanos - dueNanos, maxNanos) - meanDelayNanos);
+      meanDelayNanos +=
+          SAMPLE_WEIGHT * (Math.min((double) (nowNanos - dueNanos), maxNanos) - meanDelayNanos);
     }
   }
 
