@@ -125,7 +125,8 @@ public final class FailureDetector {
   }
 
   private void advanceTick(Listener listener) {
-    loop.schedule(TICK_INTERVAL, () -> advanceTick(listener));
+    long intervalNanos = loop.getOverloadFactor() * TICK_INTERVAL.toNanos();
+    loop.schedule(Duration.ofNanos(intervalNanos), () -> advanceTick(listener));
     tick++;
     peakRoundTripTicks *= ROUND_TRIP_DECAY_PER_TICK;
     for (int worker : probedWorkers.stream().toArray()) {
