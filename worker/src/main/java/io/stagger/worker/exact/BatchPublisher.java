@@ -2,7 +2,9 @@ package io.stagger.worker.exact;
 
 import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.ParallelLoop;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.runtime.EventLoop;
+import io.stagger.worker.exact.commit.ResultCommitter;
 import io.stagger.worker.exact.map.SliceBatch;
 import io.stagger.worker.exact.proto.Annotations;
 import io.stagger.worker.exact.proto.RoleHints;
@@ -12,19 +14,18 @@ import io.stagger.worker.exact.reduce.PartialSums;
 import io.stagger.worker.exact.state.RoundState;
 import io.stagger.worker.exact.state.RowPool;
 import io.stagger.worker.runtime.Checkpointer;
-import io.stagger.worker.runtime.RetainedPart;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.TaskExecutor.Priority;
+import io.stagger.worker.runtime.Topology;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 
 /**
- * Contributes this worker's batches to the current round's reduce, and retains their encodings for
- * the loss of a worker. Results become durable first, so a complete last round has all its results.
+ * Contributes this worker's batches to the current round's reduce. Results become durable first, so
+ * a complete last round has all its results.
  */
 final class BatchPublisher {
   /** The rest of the stage. */
@@ -36,15 +37,12 @@ final class BatchPublisher {
     void onFirstBatchSent(long nanos);
   }
 
-  private record EncodedBatch(
-      BitSet slices,
-      boolean isBackup,
-      boolean isStreamed,
-      boolean hasCache,
-      List<ByteBuffer> shards,
-      List<RetainedPart> resultParts) {}
+  /** A batch whose result blocks are durable. It may have become owned since it was sent. */
+  private record StoredBatch(
+      SliceBatch batch, List<ByteBuffer> shards, List<BlockRef> blocks, boolean wasBackup) {}
 
   private final EventLoop loop;
+  private final Topology topology;
   private final TaskExecutor executor;
   private final Checkpointer checkpointer;
   private final AllReduce<?> allReduce;
@@ -52,23 +50,23 @@ final class BatchPublisher {
   private final ParallelLoop parallelLoop;
   private final RowPool rowPool;
   private final Listener listener;
-  private List<EncodedBatch> batches = new ArrayList<>();
+  private final List<StoredBatch> sentBatches = new ArrayList<>();
 
   /** The owned batches are encoded in order, because a reducer takes the last one as the end. */
-  private Queue<SliceBatch> unencodedBatches = new ArrayDeque<>();
+  private final Queue<SliceBatch> unencodedBatches = new ArrayDeque<>();
 
   private int round;
   private boolean hasSingleShard;
   private Phase phase = Phase.INITIALIZATION;
 
-  /** Changes whenever the batches that are being encoded become obsolete. */
-  private int batchGeneration;
+  private boolean hasFinishedMaps;
 
-  /** Changes whenever the result blocks that are being written become obsolete. */
-  private int blockGeneration;
+  /** Changes whenever the batches that are being encoded or stored become obsolete. */
+  private int generation;
 
   BatchPublisher(
       EventLoop loop,
+      Topology topology,
       TaskExecutor executor,
       Checkpointer checkpointer,
       AllReduce<?> allReduce,
@@ -77,6 +75,7 @@ final class BatchPublisher {
       RowPool rowPool,
       Listener listener) {
     this.loop = loop;
+    this.topology = topology;
     this.executor = executor;
     this.checkpointer = checkpointer;
     this.allReduce = allReduce;
@@ -90,10 +89,10 @@ final class BatchPublisher {
     round = state.round();
     phase = state.getPhase();
     hasSingleShard = state.hasSingleShard();
-    batchGeneration++;
-    blockGeneration++;
-    batches = new ArrayList<>();
-    unencodedBatches = new ArrayDeque<>();
+    generation++;
+    hasFinishedMaps = false;
+    sentBatches.clear();
+    unencodedBatches.clear();
   }
 
   void publishBatch(SliceBatch batch) {
@@ -105,13 +104,34 @@ final class BatchPublisher {
     }
   }
 
+  /**
+   * Sends the backups again that have become owned. If a result block has no holder left, it also
+   * writes the blocks of that batch again. The leader repairs one that has a single holder.
+   */
+  void onWorkersLost() {
+    boolean hasLostBlock =
+        sentBatches.stream()
+            .anyMatch(stored -> !ResultCommitter.areAvailable(topology, stored.blocks()));
+    if (hasLostBlock) {
+      allReduce.retractSums();
+    }
+    List<StoredBatch> previousBatches = List.copyOf(sentBatches);
+    sentBatches.clear();
+    for (StoredBatch stored : previousBatches) {
+      if (hasLostBlock || stored.wasBackup() != stored.batch().isBackup()) {
+        contributeBatch(stored.batch(), stored.shards(), stored.blocks());
+      } else {
+        sentBatches.add(stored);
+      }
+    }
+  }
+
   private void encodeBatch(SliceBatch batch) {
-    int generation = batchGeneration;
-    boolean isFirstAfterMaps =
-        phase == Phase.ITERATION
-            && !batch.isBackup()
-            && !batch.isStreamed()
-            && batches.stream().allMatch(EncodedBatch::isStreamed);
+    int taskGeneration = generation;
+    boolean isQueued = !batch.isBackup();
+    boolean isFirstAfterMaps = isQueued && !batch.isStreamed() && !hasFinishedMaps;
+    boolean isTimed = isFirstAfterMaps && phase == Phase.ITERATION;
+    hasFinishedMaps |= isFirstAfterMaps;
     long startNanos = loop.nanoTime();
     boolean isSingleShard = hasSingleShard;
     executor.submitTask(
@@ -119,63 +139,54 @@ final class BatchPublisher {
         "encode sums",
         () -> fanout.drainShards(batch.getSums(), isSingleShard, parallelLoop, rowPool::releaseRow),
         shards -> {
-          if (generation == batchGeneration) {
-            onEncoded(batch, shards);
+          if (taskGeneration == generation) {
+            storeResults(batch, shards);
+            if (isQueued) {
+              encodeNextBatch();
+            }
           }
-          if (isFirstAfterMaps) {
+          if (isTimed) {
             // This runs after the transport has written the shards.
             loop.execute(() -> listener.onFirstBatchSent(loop.nanoTime() - startNanos));
           }
         });
   }
 
-  private void onEncoded(SliceBatch batch, List<ByteBuffer> shards) {
-    batches.add(
-        new EncodedBatch(
-            batch.getSlices(),
-            batch.isBackup(),
-            batch.isStreamed(),
-            batch.hasCache(),
-            shards,
-            batch.listResultParts()));
-    contributeBatch(batches.getLast());
-    if (!batch.isBackup()) {
-      unencodedBatches.remove();
-      if (!unencodedBatches.isEmpty()) {
-        encodeBatch(unencodedBatches.element());
-      }
+  private void encodeNextBatch() {
+    unencodedBatches.remove();
+    if (!unencodedBatches.isEmpty()) {
+      encodeBatch(unencodedBatches.element());
     }
   }
 
-  /** Publishes all batches again, with new result blocks, since a lost worker may have held one. */
-  void republishBatches() {
-    blockGeneration++;
-    batches.forEach(this::contributeBatch);
-  }
-
-  private void contributeBatch(EncodedBatch batch) {
-    int generation = blockGeneration;
+  private void storeResults(SliceBatch batch, List<ByteBuffer> shards) {
+    int writeGeneration = generation;
     checkpointer.writeResultBlocks(
         round + 1L,
-        batch.resultParts(),
+        batch.listResultParts(),
         blocks -> {
-          if (generation == blockGeneration) {
-            Annotations annotations =
-                Annotations.newBuilder()
-                    .setRoleHints(listener.createRoleHints())
-                    .setLastRound(phase == Phase.LAST_ROUND)
-                    .setHasCache(batch.hasCache())
-                    .setHasSingleShard(hasSingleShard)
-                    .addAllResultBlocks(blocks)
-                    .build();
-            allReduce.contributeSums(
-                new PartialSums(
-                    batch.slices(),
-                    batch.isBackup(),
-                    batch.isStreamed(),
-                    annotations,
-                    batch.shards()));
+          if (writeGeneration == generation) {
+            contributeBatch(batch, shards, blocks);
           }
         });
+  }
+
+  private void contributeBatch(SliceBatch batch, List<ByteBuffer> shards, List<BlockRef> blocks) {
+    if (!ResultCommitter.areAvailable(topology, blocks)) {
+      storeResults(batch, shards);
+      return;
+    }
+    sentBatches.add(new StoredBatch(batch, shards, blocks, batch.isBackup()));
+    Annotations annotations =
+        Annotations.newBuilder()
+            .setRoleHints(listener.createRoleHints())
+            .setLastRound(phase == Phase.LAST_ROUND)
+            .setHasCache(batch.hasCache())
+            .setHasSingleShard(hasSingleShard)
+            .addAllResultBlocks(blocks)
+            .build();
+    allReduce.contributeSums(
+        new PartialSums(
+            batch.getSlices(), batch.isBackup(), batch.isStreamed(), annotations, shards));
   }
 }

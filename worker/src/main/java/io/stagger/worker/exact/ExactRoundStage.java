@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class ExactRoundStage extends RuntimeStage {
   private final PointLayout points;
   private @Nullable JobRunner<?> runner;
-  private int lossEpoch;
 
   public ExactRoundStage(StageContext context) {
     super(context);
@@ -60,15 +59,12 @@ public final class ExactRoundStage extends RuntimeStage {
     StageServices services =
         new StageServices(
             context, topology, messenger, detector, executor, checkpointer, maxRowCount);
-    runner = new JobRunner<>(services, WholeModelJob.toShardedJob(job), points, () -> lossEpoch);
+    runner = new JobRunner<>(services, WholeModelJob.toShardedJob(job), points);
     runner.start();
   }
 
   @Override
   protected void applyPlacement(Placement previous, Placement current) {
-    if (current.listLostSlots(previous).length > 0) {
-      lossEpoch = current.getEpoch();
-    }
     if (runner != null) {
       runner.applyPlacement(previous, current);
     }

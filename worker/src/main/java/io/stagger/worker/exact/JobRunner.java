@@ -19,7 +19,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,18 +32,14 @@ final class JobRunner<M> implements FailureDetector.Listener {
   private final Topology topology;
   private final ShardedRoundJob<M> job;
   private final PointLayout points;
-  private final IntSupplier lossEpoch;
   private final ModelSequence<M> models;
   private final CatchUp<M> catchUp;
   private @Nullable RoundDriver<M> driver;
 
-  /** {@code lossEpoch} returns the last placement epoch in which a worker was lost. */
-  JobRunner(
-      StageServices services, ShardedRoundJob<M> job, PointLayout points, IntSupplier lossEpoch) {
+  JobRunner(StageServices services, ShardedRoundJob<M> job, PointLayout points) {
     this.services = services;
     this.job = job;
     this.points = points;
-    this.lossEpoch = lossEpoch;
     context = services.context();
     topology = services.topology();
     models =
@@ -140,7 +135,7 @@ final class JobRunner<M> implements FailureDetector.Listener {
       context.cacheFinishedModel(() -> job.listModelParts(state.model()));
     }
     if (driver == null) {
-      driver = new RoundDriver<>(services, points, models, catchUp, lossEpoch, state);
+      driver = new RoundDriver<>(services, points, models, catchUp, state);
       driver.start();
     } else {
       driver.onNextState(state);

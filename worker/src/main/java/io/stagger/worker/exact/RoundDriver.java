@@ -11,6 +11,7 @@ import io.stagger.worker.exact.commit.CheckpointCommitter;
 import io.stagger.worker.exact.commit.ModelWriter;
 import io.stagger.worker.exact.commit.PartWriter;
 import io.stagger.worker.exact.commit.ResultCommitter;
+import io.stagger.worker.exact.map.JoinerWarmUp;
 import io.stagger.worker.exact.map.MapPreparer;
 import io.stagger.worker.exact.map.SliceBatch;
 import io.stagger.worker.exact.map.SliceLayout;
@@ -44,7 +45,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** Moves one worker from round to round, and connects its state machines to each other. */
@@ -59,12 +59,12 @@ final class RoundDriver<M>
   private final FailureDetector detector;
   private final ModelSequence<M> models;
   private final CatchUp<M> catchUp;
-  private final IntSupplier lossEpoch;
   private final boolean reassigns;
   private final Channel<ExactMessage.Builder> channel;
   private final OwnershipTable ownership;
   private final SliceStore<M> store;
   private final SliceScheduler<M> scheduler;
+  private final JoinerWarmUp<M> warmUp;
   private final SliceWorkload<M> workload;
   private final MapPreparer<M> preparer;
   private final WorkStealer stealer;
@@ -88,7 +88,6 @@ final class RoundDriver<M>
       PointLayout points,
       ModelSequence<M> models,
       CatchUp<M> catchUp,
-      IntSupplier lossEpoch,
       RoundState<M> firstState) {
     context = services.context();
     topology = services.topology();
@@ -96,7 +95,6 @@ final class RoundDriver<M>
     detector = services.detector();
     this.models = models;
     this.catchUp = catchUp;
-    this.lossEpoch = lossEpoch;
     state = firstState;
     TaskExecutor executor = services.executor();
     ShardedRoundJob<M> job = firstState.job();
@@ -104,7 +102,7 @@ final class RoundDriver<M>
     Channel<ExactMessage> exchange = messenger.getChannel(Envelope.Channel.EXCHANGE);
     channel =
         (worker, message, payload, onDelivered) -> {
-          message.setEpoch(topology.getPlacement().getEpoch()).setSenderRound(state.round());
+          message.setSenderRound(state.round());
           addHints(message);
           exchange.send(worker, message.build(), payload, onDelivered);
         };
@@ -139,8 +137,10 @@ final class RoundDriver<M>
             needsBackups,
             firstState,
             this);
+    warmUp = new JoinerWarmUp<>(topology, ownership, executor, store, scheduler, this::onProgress);
     workload =
-        new SliceWorkload<>(loop, ownership, executor, context, store, scheduler, this::onProgress);
+        new SliceWorkload<>(
+            loop, ownership, executor, context, store, scheduler, warmUp, this::onProgress);
     preparer = new MapPreparer<>(ownership, executor, store, scheduler, this::onProgress);
     stealer = new WorkStealer(loop, topology, messenger, detector, ownership, workload);
     queueDelay = new QueueDelayEstimate(job.estimateSumBytes() > ReduceRouter.TARGET_SHARD_BYTES);
@@ -156,6 +156,7 @@ final class RoundDriver<M>
     publisher =
         new BatchPublisher(
             loop,
+            topology,
             executor,
             services.checkpointer(),
             allReduce,
@@ -175,7 +176,7 @@ final class RoundDriver<M>
     checkpoints =
         new CheckpointCommitter<>(
             loop, topology, modelWriter, context, router::isCheckpointCommitter);
-    result = new ResultCommitter<>(loop, modelWriter, context);
+    result = new ResultCommitter<>(loop, topology, modelWriter, context);
   }
 
   void start() {
@@ -194,20 +195,16 @@ final class RoundDriver<M>
     if (lostWorkers.length == 0) {
       return;
     }
-    allReduce.discardPartials(lostWorkers);
-    result.discardSliceBlocks();
+    result.onWorkersLost();
+    IntStream.of(lostWorkers).forEach(allReduce::removeWorker);
     ownership.applyPlacement(previous, current);
     store.addHomePartitions();
-    router.recordLoss();
     IntStream.of(lostWorkers).forEach(stealer::removePeer);
     modelWriter.replaceSilentWriters();
-    if (scheduler.hasRevokedSums()) {
-      startRound(state);
-    } else {
-      publisher.republishBatches();
-      scheduler.updatePendingSlices();
-      onProgress();
-    }
+    scheduler.onWorkersLost();
+    publisher.onWorkersLost();
+    allReduce.updateRoutes();
+    onProgress();
   }
 
   void onNextState(RoundState<M> next) {
@@ -250,6 +247,7 @@ final class RoundDriver<M>
   public void onProgress() {
     if (!departure.isHoldingSlices()) {
       scheduler.startTasks();
+      warmUp.startTaskIfIdle();
     }
     if (!models.hasNextState()) {
       stealer.relieveLeavingWorkers();
@@ -361,10 +359,7 @@ final class RoundDriver<M>
       // The sender may have joined after the announcement.
       channel.send(sender, ExactMessage.newBuilder().setRepeatedRound(repeatedRound));
     }
-    // Only the partials between two losses are disjoint.
-    if (message.getEpoch() >= lossEpoch.getAsInt()) {
-      allReduce.onPartial(sender, partial, payload);
-    }
+    allReduce.onPartial(sender, partial, payload);
   }
 
   /** Starts {@code round} again with absolute sums, here and on the neighbors, which pass it on. */

@@ -4,6 +4,7 @@ import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.exact.state.RoundState;
+import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.stage.StageControl;
 import java.time.Duration;
 import java.util.List;
@@ -15,20 +16,34 @@ import org.jspecify.annotations.Nullable;
  * that root fails, its substitute gets both too.
  */
 public final class ResultCommitter<M> {
-  /** A rejection normally comes with the loss of a worker, after which the last round repeats. */
+  /** A rejection normally comes with the loss of a worker, after which the commit is repeated. */
   private static final Duration WORKER_LOSS_TIMEOUT = Duration.ofSeconds(10);
 
   private final EventLoop loop;
+  private final Topology topology;
   private final ModelWriter<M> writer;
   private final StageControl control;
   private @Nullable RoundState<M> finishedState;
   private @Nullable List<BlockRef> sliceBlocks;
+  private boolean isCommitting;
   private int lossCount;
 
-  public ResultCommitter(EventLoop loop, ModelWriter<M> writer, StageControl control) {
+  public ResultCommitter(
+      EventLoop loop, Topology topology, ModelWriter<M> writer, StageControl control) {
     this.loop = loop;
+    this.topology = topology;
     this.writer = writer;
     this.control = control;
+  }
+
+  /**
+   * Returns whether each of {@code blocks} has a live holder, from which the leader can copy it.
+   */
+  public static boolean areAvailable(Topology topology, List<BlockRef> blocks) {
+    return blocks.stream()
+        .allMatch(block ->
+            block.getHoldersList().stream()
+                .anyMatch(holder -> topology.getPlacement().findSlot(holder) >= 0));
   }
 
   public void onFinishedState(RoundState<M> state) {
@@ -41,19 +56,18 @@ public final class ResultCommitter<M> {
     commitIfReady();
   }
 
-  /** Forgets blocks of which a lost worker may have held a copy. */
-  public void discardSliceBlocks() {
-    sliceBlocks = null;
+  public void onWorkersLost() {
     lossCount++;
+    commitIfReady();
   }
 
   private void commitIfReady() {
     RoundState<M> state = finishedState;
     List<BlockRef> blocks = sliceBlocks;
-    if (state == null || blocks == null) {
+    if (isCommitting || state == null || blocks == null || !areAvailable(topology, blocks)) {
       return;
     }
-    sliceBlocks = null;
+    isCommitting = true;
     int previousLossCount = lossCount;
     writer.writeModel(
         state,
@@ -63,10 +77,18 @@ public final class ResultCommitter<M> {
                 RoundManifest.createManifest(state, parts, blocks),
                 isCommitted -> {
                   if (!isCommitted) {
-                    loop.schedule(
-                        WORKER_LOSS_TIMEOUT, () -> restartUnlessWorkerLost(previousLossCount));
+                    onRejection(previousLossCount);
                   }
                 }));
+  }
+
+  private void onRejection(int previousLossCount) {
+    isCommitting = false;
+    if (lossCount > previousLossCount) {
+      commitIfReady();
+    } else {
+      loop.schedule(WORKER_LOSS_TIMEOUT, () -> restartUnlessWorkerLost(previousLossCount));
+    }
   }
 
   private void restartUnlessWorkerLost(int previousLossCount) {

@@ -8,15 +8,15 @@ import java.util.List;
 
 /** The sums of some slices in one round, or their change, and their results in the last round. */
 public final class SliceBatch {
-  private final boolean isBackup;
+  private boolean isBackup;
   private final RowTable sums;
   private final BitSet slices = new BitSet();
   private final List<RetainedPart> resultParts = new ArrayList<>();
   private boolean hasCache;
   private boolean isStreamed;
 
-  /** The tasks that have yet to finish adding to the sums. */
-  int runningCount;
+  /** The slices whose tasks have yet to finish adding to the sums. */
+  final BitSet runningSlices = new BitSet();
 
   SliceBatch(boolean isBackup, RowTable sums) {
     this.isBackup = isBackup;
@@ -48,6 +48,10 @@ public final class SliceBatch {
 
   public List<RetainedPart> listResultParts() {
     return resultParts;
+  }
+
+  void markOwned() {
+    isBackup = false;
   }
 
   void markStreamed() {

@@ -64,9 +64,6 @@ public final class SliceScheduler<M> {
 
   private final BitSet startedSlices = new BitSet();
 
-  /** The started slices other than backups. */
-  private final BitSet combinedSlices = new BitSet();
-
   private RoundState<M> state;
   private SliceBatch ownedBatch = new SliceBatch(false, new RowTable());
   private MergedBackups mergedBackups = new MergedBackups();
@@ -121,11 +118,16 @@ public final class SliceScheduler<M> {
     ownedBatch = new SliceBatch(false, rowPool.createTable());
     mergedBackups = new MergedBackups();
     startedSlices.clear();
-    combinedSlices.clear();
     updateBackupMemory();
     store.evictStaleCaches(this::isComputed);
     updatePendingSlices();
     initialSliceCount = countPendingSlices();
+  }
+
+  /** Queues the slices that this worker has taken over, but for those that it has backed up. */
+  public void onWorkersLost() {
+    mergedBackups.promoteBatches(ownership::isOwned);
+    updatePendingSlices();
   }
 
   /** Applies changes of ownership and suspicion to the queue. */
@@ -182,11 +184,6 @@ public final class SliceScheduler<M> {
     if (isWaiting()) {
       mergedBackups.sealBatches().forEach(listener::onBatch);
     }
-  }
-
-  /** Returns whether a slice that now has another owner is inseparable from this round's sums. */
-  public boolean hasRevokedSums() {
-    return !combinedSlices.stream().allMatch(ownership::isOwned);
   }
 
   /** Returns whether this worker owns any slice. */
@@ -320,12 +317,11 @@ public final class SliceScheduler<M> {
     MapKind kind = slice.getMapKind(state);
     int taskGeneration = generation;
     startedSlices.set(slice.id);
-    combinedSlices.set(slice.id, !isBackup);
     mergedBackups.setMerged(slice.id, false);
     slice.isBusy = true;
     taskCount++;
     running.addTask(slice.id, kind);
-    sharedBatch.runningCount++;
+    sharedBatch.runningSlices.set(slice.id);
     executor.submitTimedTask(
         Priority.NORMAL,
         kind.taskName,
@@ -335,7 +331,7 @@ public final class SliceScheduler<M> {
           taskCount--;
           if (taskGeneration == generation) {
             running.removeTask(slice.id);
-            sharedBatch.runningCount--;
+            sharedBatch.runningSlices.clear(slice.id);
             recordDuration(kind, durationNanos);
             completeSlice(slice.id, result, sharedBatch);
           } else {
@@ -393,7 +389,7 @@ public final class SliceScheduler<M> {
   /** Closes {@code batch} during the maps, and emits it after its last task. */
   private void streamIfSparse(SliceBatch batch) {
     // The results of the last round must be stored before the batch is sent.
-    if (!batch.isStreamed()
+    if (batch.equals(ownedBatch)
         && !hasSealedBatch
         && !pendingByPartition.isEmpty()
         && state.getPhase() != Phase.LAST_ROUND
@@ -401,7 +397,7 @@ public final class SliceScheduler<M> {
       batch.markStreamed();
       ownedBatch = new SliceBatch(false, rowPool.createTable());
     }
-    if (batch.isStreamed() && batch.runningCount == 0) {
+    if (batch.isStreamed() && batch.runningSlices.isEmpty()) {
       listener.onBatch(batch);
     }
   }

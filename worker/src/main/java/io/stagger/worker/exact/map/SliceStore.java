@@ -138,6 +138,15 @@ public final class SliceStore<M> {
         .filter(id -> !ownership.isOwned(id));
   }
 
+  /**
+   * Returns the remote slices of this slot's partitions. Any other holder would lose a stolen slice
+   * with its home, after it has added it to the sums of its own slices.
+   */
+  IntStream streamStealableSlices() {
+    return streamRemoteSlices()
+        .filter(id -> peersByPartition.containsKey(ownership.getPartition(id)));
+  }
+
   /** Returns the worker that most probably can steal from {@code partition}. */
   int getPeer(int partition) {
     return peersByPartition.getOrDefault(partition, topology.getPlacement().getOwner(partition));

@@ -39,6 +39,7 @@ public final class SliceWorkload<M> implements Workload {
   private final StageControl control;
   private final SliceStore<M> store;
   private final SliceScheduler<M> scheduler;
+  private final JoinerWarmUp<M> warmUp;
   private final Runnable onProgress;
 
   private long roundStartNanos;
@@ -52,6 +53,7 @@ public final class SliceWorkload<M> implements Workload {
       StageControl control,
       SliceStore<M> store,
       SliceScheduler<M> scheduler,
+      JoinerWarmUp<M> warmUp,
       Runnable onProgress) {
     this.loop = loop;
     this.ownership = ownership;
@@ -59,6 +61,7 @@ public final class SliceWorkload<M> implements Workload {
     this.control = control;
     this.store = store;
     this.scheduler = scheduler;
+    this.warmUp = warmUp;
     this.onProgress = onProgress;
   }
 
@@ -123,7 +126,7 @@ public final class SliceWorkload<M> implements Workload {
 
   @Override
   public IntStream streamStealableUnits() {
-    return store.streamRemoteSlices();
+    return warmUp.isComplete() ? store.streamStealableSlices() : IntStream.empty();
   }
 
   @Override

@@ -42,10 +42,15 @@ public final class AllReduce<M> {
           Stream.of(ownSums), groupReducers.values().stream().map(GroupReducer::getUpperLevel));
     }
 
-    void discardPartials(int[] lostWorkers) {
+    void releasePartials() {
       ownSums.releasePartials();
-      groupReducers.values().forEach(reducer -> reducer.discardPartials(lostWorkers));
-      roots.values().forEach(root -> root.discardPartials(lostWorkers));
+      groupReducers.values().forEach(GroupReducer::releasePartials);
+    }
+
+    void removeWorker(int lostWorker) {
+      ownSums.removeReducer(lostWorker);
+      groupReducers.values().forEach(reducer -> reducer.removeWorker(lostWorker));
+      roots.values().forEach(root -> root.removeWorker(lostWorker));
     }
   }
 
@@ -76,11 +81,9 @@ public final class AllReduce<M> {
     currentId = new ReduceId(state.round(), state.isAbsolute());
     Map<ReduceId, Roles> expired =
         rolesById.headMap(new ReduceId(state.round() - RETAINED_ROUND_COUNT, false));
-    expired.values().forEach(roles -> roles.discardPartials(new int[0]));
+    expired.values().forEach(roles -> roles.groupReducers().values().forEach(GroupReducer::close));
     expired.clear();
-    rolesById.headMap(currentId).values().stream()
-        .flatMap(Roles::streamSenders)
-        .forEach(PartialSender::releasePartials);
+    rolesById.headMap(currentId).values().forEach(Roles::releasePartials);
     totals.startRound(state.round());
     owner.startRound(state);
     updateRoutes();
@@ -89,6 +92,11 @@ public final class AllReduce<M> {
   /** Adds sums of this worker to the current reduce. */
   public void contributeSums(PartialSums partial) {
     getRoles(currentId).ownSums().sendPartial(partial);
+  }
+
+  /** Removes all sums of this worker from the current reduce. */
+  public void retractSums() {
+    getRoles(currentId).ownSums().retractPartials();
   }
 
   public void onPartial(int sender, Partial header, ByteBuffer payload) {
@@ -100,15 +108,30 @@ public final class AllReduce<M> {
     roles.streamSenders().forEach(PartialSender::recordProgress);
     PartialSums partial = PartialSums.fromMessage(header, payload);
     if (router.isRoot(header.getRole())) {
-      roles
-          .roots()
-          .computeIfAbsent(header.getRole(), role -> createRoot(id, role))
-          .onPartial(sender, partial);
+      RootReducer root =
+          roles
+              .roots()
+              .computeIfAbsent(
+                  header.getRole(),
+                  role ->
+                      new RootReducer(
+                          router, owner, sliceCount, id, role, listener::onResultBlocks));
+      if (header.getRetraction()) {
+        root.removePartials(sender);
+      } else {
+        root.onPartial(sender, partial);
+      }
     } else {
-      roles
-          .groupReducers()
-          .computeIfAbsent(header.getRole(), role -> new GroupReducer(router, sumQueue, id, role))
-          .onPartial(sender, partial);
+      GroupReducer reducer =
+          roles
+              .groupReducers()
+              .computeIfAbsent(
+                  header.getRole(), role -> new GroupReducer(router, sumQueue, id, role));
+      if (header.getRetraction()) {
+        reducer.removePartials(sender);
+      } else {
+        reducer.onPartial(sender, partial);
+      }
     }
   }
 
@@ -154,12 +177,12 @@ public final class AllReduce<M> {
   }
 
   /**
-   * Forgets all partial sums. Those of {@code lostWorkers} may have reached only some reducers, and
-   * would overlap those of the new owners, so all workers contribute again. Updates stay valid.
+   * Forgets the partial sums of {@code lostWorker}, which would overlap those of the new owners.
+   * All other sums, and the updates, stay valid. {@link #updateRoutes} must follow.
    */
-  public void discardPartials(int[] lostWorkers) {
-    rolesById.values().forEach(roles -> roles.discardPartials(lostWorkers));
-    totals.stopAwaiting(lostWorkers);
+  public void removeWorker(int lostWorker) {
+    rolesById.values().forEach(roles -> roles.removeWorker(lostWorker));
+    totals.removeWorker(lostWorker);
   }
 
   private Stream<PartialSender> streamActiveSenders() {
@@ -174,19 +197,5 @@ public final class AllReduce<M> {
                 new PartialSender(router, router.getGroupFanout(), id),
                 new TreeMap<>(),
                 new TreeMap<>()));
-  }
-
-  private RootReducer createRoot(ReduceId id, int role) {
-    return new RootReducer(
-        router,
-        owner,
-        sliceCount,
-        id,
-        role,
-        annotations -> {
-          if (annotations.getLastRound()) {
-            listener.onResultBlocks(annotations.getResultBlocksList());
-          }
-        });
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 
 /**
@@ -30,18 +31,30 @@ public final class CoverSelector {
   /** In the order of their last partials. */
   private final SequencedMap<Integer, Cover> coversBySender = new LinkedHashMap<>();
 
-  private final List<PartialSums> backups = new ArrayList<>();
+  private final Map<Integer, List<PartialSums>> backupsBySender = new LinkedHashMap<>();
   private final BitSet receivedSlices = new BitSet();
 
   void addPartial(int sender, PartialSums partial) {
     receivedSlices.or(partial.slices());
     if (partial.isBackup()) {
-      backups.add(partial);
+      backupsBySender.computeIfAbsent(sender, _ -> new ArrayList<>()).add(partial);
     } else {
       Cover series = coversBySender.getOrDefault(sender, new Cover());
       series.addPartial(partial);
       coversBySender.putLast(sender, series);
     }
+  }
+
+  void removePartials(int sender) {
+    coversBySender.remove(sender);
+    backupsBySender.remove(sender);
+    receivedSlices.clear();
+    coversBySender.values().forEach(series -> receivedSlices.or(series.slices()));
+    listBackups().forEach(backup -> receivedSlices.or(backup.slices()));
+  }
+
+  private List<PartialSums> listBackups() {
+    return backupsBySender.values().stream().flatMap(List::stream).toList();
   }
 
   /** Returns the number of slices that at least one partial covers. */
@@ -66,7 +79,13 @@ public final class CoverSelector {
     }
     Cover selection = new Cover(slices, new ArrayList<>());
     selectedSeries.forEach(series -> selection.partials().addAll(series.partials()));
-    for (PartialSums backup : backups) {
+    // The series that a skipped one duplicated may have been replaced since.
+    for (Cover series : coversBySender.sequencedValues().reversed()) {
+      if (!slices.intersects(series.slices()) && !selectedSeries.contains(series)) {
+        series.partials().forEach(selection::addPartial);
+      }
+    }
+    for (PartialSums backup : listBackups()) {
       if (!slices.intersects(backup.slices())) {
         selection.addPartial(backup);
       }

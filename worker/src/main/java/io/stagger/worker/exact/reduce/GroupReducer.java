@@ -7,10 +7,8 @@ import io.stagger.worker.exact.state.ShardUpdates.ShardUpdate;
 import io.stagger.worker.runtime.Messenger;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,20 +18,27 @@ import org.jspecify.annotations.Nullable;
  * <p>It forwards once every healthy worker of the group has finished its maps, or after a timeout.
  * Later partials follow as further sums over other slices. A backup may duplicate a slice, so it is
  * forwarded on its own for the root to choose.
+ *
+ * <p>It retains the partials until the round ends. It can therefore remove a lost worker's from its
+ * sums, and no other worker sends anything again.
  */
 final class GroupReducer {
+  private record Contribution(int sender, PartialSums partial) {}
+
   private final ReduceRouter router;
   private final GroupSumQueue sumQueue;
   private final Fanout upperFanout;
   private final UpdatePublisher publisher;
   private final PartialSender upperLevel;
-  private final List<PartialSums> unsentPartials = new ArrayList<>();
 
   /**
    * The partials of workers that are still mapping. If such a worker stopped after they were
    * forwarded, they would overlap the backups that must replace it.
    */
-  private final Map<Integer, List<PartialSums>> streamedBySender = new HashMap<>();
+  private final List<Contribution> streamed = new ArrayList<>();
+
+  private final List<Contribution> unsent = new ArrayList<>();
+  private final List<Contribution> forwarded = new ArrayList<>();
 
   private final BitSet finishedSenders = new BitSet();
 
@@ -60,23 +65,16 @@ final class GroupReducer {
 
   void onPartial(int sender, PartialSums partial) {
     if (partial.isStreamed()) {
-      streamedBySender.computeIfAbsent(sender, _ -> new ArrayList<>()).add(partial);
+      streamed.add(new Contribution(sender, partial));
       return;
     }
     publisher.addSubscriber(sender);
-    if (partial.isBackup()) {
-      forwardSum(List.of(partial));
-    } else {
-      unsentPartials.addAll(Objects.requireNonNullElse(streamedBySender.remove(sender), List.of()));
-      unsentPartials.add(partial);
-      if (lateTimer == null) {
-        lateTimer = router.scheduleLateTimeout(this::flushPartials);
-      }
+    if (!partial.isBackup()) {
+      unsent.addAll(removeContributions(streamed, sender));
     }
+    unsent.add(new Contribution(sender, partial));
     finishedSenders.set(sender);
-    if (router.getGroupFanout().candidates().intStream().noneMatch(this::isAwaited)) {
-      flushPartials();
-    }
+    forwardReadyPartials();
   }
 
   void onRootUpdate(ShardUpdate update) {
@@ -92,15 +90,59 @@ final class GroupReducer {
         header, Messenger.concatenateBuffers(updates.stream().map(ShardUpdate::payload).toList()));
   }
 
-  /** Forgets all partials, so that no sum of this placement is sent under a later one. */
-  void discardPartials(int[] lostWorkers) {
+  /**
+   * Forgets the partials of {@code sender}, and replaces the forwarded sums if they include any.
+   */
+  void removePartials(int sender) {
+    removeContributions(streamed, sender);
+    removeContributions(unsent, sender);
+    finishedSenders.clear(sender);
+    if (!removeContributions(forwarded, sender).isEmpty()) {
+      generation++;
+      upperLevel.retractPartials();
+      unsent.addAll(0, forwarded);
+      forwarded.clear();
+    }
+    forwardReadyPartials();
+  }
+
+  void removeWorker(int lostWorker) {
+    publisher.removeSubscriber(lostWorker);
+    upperLevel.removeReducer(lostWorker);
+    removePartials(lostWorker);
+  }
+
+  /** Frees the forwarded partials of a round that is complete. */
+  void releasePartials() {
+    forwarded.clear();
+    upperLevel.releasePartials();
+  }
+
+  /** Stops forwarding, since the round has expired. */
+  void close() {
     generation++;
     cancelLateTimer();
-    unsentPartials.clear();
-    streamedBySender.clear();
-    finishedSenders.clear();
-    upperLevel.releasePartials();
-    publisher.removeSubscribers(lostWorkers);
+  }
+
+  private static List<Contribution> removeContributions(List<Contribution> source, int sender) {
+    List<Contribution> removed = source.stream().filter(item -> item.sender() == sender).toList();
+    source.removeIf(item -> item.sender() == sender);
+    return removed;
+  }
+
+  private void forwardReadyPartials() {
+    for (Iterator<Contribution> pending = unsent.iterator(); pending.hasNext(); ) {
+      Contribution next = pending.next();
+      if (next.partial().isBackup()) {
+        pending.remove();
+        forwardSum(List.of(next));
+      }
+    }
+    if (router.getGroupFanout().candidates().intStream().noneMatch(this::isAwaited)) {
+      flushPartials();
+    } else if (lateTimer == null && !unsent.isEmpty()) {
+      lateTimer = router.scheduleLateTimeout(this::flushPartials);
+    }
   }
 
   private boolean isAwaited(int worker) {
@@ -108,10 +150,10 @@ final class GroupReducer {
   }
 
   private void flushPartials() {
-    if (!unsentPartials.isEmpty()) {
-      cancelLateTimer();
-      forwardSum(unsentPartials);
-      unsentPartials.clear();
+    cancelLateTimer();
+    if (!unsent.isEmpty()) {
+      forwardSum(unsent);
+      unsent.clear();
     }
   }
 
@@ -122,10 +164,11 @@ final class GroupReducer {
     }
   }
 
-  private void forwardSum(List<PartialSums> partials) {
+  private void forwardSum(List<Contribution> contributions) {
     int taskGeneration = generation;
+    forwarded.addAll(contributions);
     sumQueue.addShards(
-        PartialSums.mergeAll(partials),
+        PartialSums.mergeAll(contributions.stream().map(Contribution::partial).toList()),
         upperFanout,
         sum -> {
           if (taskGeneration == generation) {

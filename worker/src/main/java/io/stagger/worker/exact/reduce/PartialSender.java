@@ -4,6 +4,7 @@ import io.stagger.worker.exact.proto.ExactMessage;
 import io.stagger.worker.exact.proto.Partial;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -76,6 +77,32 @@ final class PartialSender {
   /** Restarts the timeout of the routes. */
   void recordProgress() {
     waitTicks = 0;
+  }
+
+  /** Has every reducer that received a partial forget it. */
+  void retractPartials() {
+    for (int shard = 0; shard < sentCounts.size(); shard++) {
+      Partial.Builder header =
+          Partial.newBuilder()
+              .setRound(id.round())
+              .setAbsolute(id.isAbsolute())
+              .setRole(fanout.firstRole() + shard)
+              .setRetraction(true);
+      for (Int2IntMap.Entry sent : sentCounts.get(shard).int2IntEntrySet()) {
+        if (sent.getIntValue() > 0) {
+          router.sendMessage(
+              sent.getIntKey(),
+              ExactMessage.newBuilder().setPartial(header),
+              ByteBuffer.allocate(0));
+        }
+      }
+    }
+    releasePartials();
+  }
+
+  /** The next worker of a lost reducer's slot has received nothing. */
+  void removeReducer(int lostWorker) {
+    sentCounts.forEach(counts -> counts.remove(lostWorker));
   }
 
   /** Frees the partials, which no reducer needs again. */

@@ -55,9 +55,7 @@ public final class ReduceRouter {
   /** The block writers of the joiners that have a model. A slot's next worker has another one. */
   private Set<Integer> joinedWriters = Set.of();
 
-  // The start of the round or its last loss, and the longest earlier period without a loss.
-  private long periodStartNanos;
-  private long longestPeriodNanos;
+  private long roundStartNanos;
 
   public ReduceRouter(
       EventLoop loop,
@@ -96,8 +94,7 @@ public final class ReduceRouter {
   }
 
   public void startRound(RoleHints hints) {
-    periodStartNanos = loop.nanoTime();
-    longestPeriodNanos = 0;
+    roundStartNanos = loop.nanoTime();
     applyHints(hints);
   }
 
@@ -119,12 +116,6 @@ public final class ReduceRouter {
     avoidedWorkers.clear();
     hints.getAvoidedWorkersList().forEach(avoidedWorkers::set);
     joinedWriters = Set.copyOf(hints.getJoinedWritersList());
-  }
-
-  /** A loss restarts the late timeouts, so they must not outgrow the periods between losses. */
-  public void recordLoss() {
-    longestPeriodNanos = measureLongestPeriod();
-    periodStartNanos = loop.nanoTime();
   }
 
   /** Returns whether {@code worker} has no model yet, or is leaving and known to all as avoided. */
@@ -285,12 +276,9 @@ public final class ReduceRouter {
    * Runs {@code action} when a reducer should pass on what it has, without the missing partials.
    */
   Cancellable scheduleLateTimeout(Runnable action) {
+    long elapsedNanos = loop.nanoTime() - roundStartNanos;
     return loop.schedule(
-        Duration.ofNanos(Math.max(MIN_LATE_TIMEOUT_NANOS, measureLongestPeriod() / 4)), action);
-  }
-
-  private long measureLongestPeriod() {
-    return Math.max(longestPeriodNanos, loop.nanoTime() - periodStartNanos);
+        Duration.ofNanos(Math.max(MIN_LATE_TIMEOUT_NANOS, elapsedNanos / 4)), action);
   }
 
   private static int countRoles(int candidateCount) {

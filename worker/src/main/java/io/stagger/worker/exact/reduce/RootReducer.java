@@ -1,8 +1,9 @@
 package io.stagger.worker.exact.reduce;
 
-import io.stagger.worker.exact.proto.Annotations;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.worker.exact.proto.Update;
 import io.stagger.worker.exact.reduce.CoverSelector.Cover;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,51 +14,65 @@ final class RootReducer {
   private final ReduceId id;
   private final int role;
   private final UpdatePublisher publisher;
-  private final Consumer<Annotations> onCover;
+  private final Consumer<List<BlockRef>> onResultBlocks;
 
-  /** Null once the partials of the current placement cover all slices. */
+  /** Null once the partials cover all slices, unless they name result blocks. */
   private @Nullable CoverSelector selector = new CoverSelector();
 
   private boolean hasStartedUpdate;
 
-  /** {@code onCover} runs again under each new placement, with that placement's result blocks. */
+  /** {@code onResultBlocks} runs for each cover of the last round, since a loss can end one. */
   RootReducer(
       ReduceRouter router,
       ShardOwner<?> owner,
       int sliceCount,
       ReduceId id,
       int role,
-      Consumer<Annotations> onCover) {
+      Consumer<List<BlockRef>> onResultBlocks) {
     this.owner = owner;
     this.sliceCount = sliceCount;
     this.id = id;
     this.role = role;
-    this.onCover = onCover;
+    this.onResultBlocks = onResultBlocks;
     publisher = new UpdatePublisher(router, id, role);
   }
 
   void onPartial(int sender, PartialSums partial) {
     publisher.addSubscriber(sender);
-    if (selector == null) {
-      return;
+    if (selector != null) {
+      owner.prepareTotal(id, role);
+      selector.addPartial(sender, partial);
+      updateIfCovered();
     }
-    owner.prepareTotal(id, role);
-    selector.addPartial(sender, partial);
-    if (selector.getReceivedSliceCount() < sliceCount) {
+  }
+
+  /** The partials of other senders may have been overlapped by those of {@code sender}. */
+  void removePartials(int sender) {
+    if (selector != null) {
+      selector.removePartials(sender);
+      updateIfCovered();
+    }
+  }
+
+  void removeWorker(int lostWorker) {
+    publisher.removeSubscriber(lostWorker);
+    removePartials(lostWorker);
+  }
+
+  private void updateIfCovered() {
+    if (selector == null || selector.getReceivedSliceCount() < sliceCount) {
       return;
     }
     Cover cover = selector.selectCover();
     if (cover.slices().cardinality() == sliceCount) {
-      selector = null;
       PartialSums sums = PartialSums.mergeAll(cover.partials());
       startUpdate(sums);
-      onCover.accept(sums.annotations());
+      if (sums.annotations().getLastRound()) {
+        onResultBlocks.accept(sums.annotations().getResultBlocksList());
+      } else {
+        selector = null;
+      }
     }
-  }
-
-  void discardPartials(int[] lostWorkers) {
-    selector = new CoverSelector();
-    publisher.removeSubscribers(lostWorkers);
   }
 
   private void startUpdate(PartialSums sums) {

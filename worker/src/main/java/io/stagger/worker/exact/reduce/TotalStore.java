@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +25,9 @@ final class TotalStore {
   private final ReduceRouter router;
   private final Map<Key, ByteBuffer> totals = new HashMap<>();
 
+  /** The other worker that is known to hold each total. */
+  private final Map<Key, Integer> otherHolders = new LinkedHashMap<>();
+
   /** The workers that have not answered, for each total that is being fetched. */
   private final Map<Key, BitSet> awaitedWorkers = new LinkedHashMap<>();
 
@@ -38,6 +40,7 @@ final class TotalStore {
   void startRound(int round) {
     currentRound = round;
     totals.keySet().removeIf(key -> key.round() < round);
+    otherHolders.keySet().retainAll(totals.keySet());
     awaitedWorkers.keySet().removeIf(key -> key.round() < round);
   }
 
@@ -50,7 +53,11 @@ final class TotalStore {
   void storeTotal(int round, int role, ByteBuffer total) {
     Key key = new Key(round, role);
     putTotal(key, total);
-    router.chooseReplica(role).ifPresent(replica -> sendCopy(replica, key));
+    replicateTotal(key);
+  }
+
+  private void replicateTotal(Key key) {
+    router.chooseReplica(key.role()).ifPresent(replica -> sendCopy(replica, key));
   }
 
   void fetchTotalIfMissing(int round, int role) {
@@ -78,13 +85,19 @@ final class TotalStore {
     BitSet awaited = awaitedWorkers.get(key);
     if (!copy.getMissing()) {
       putTotal(key, payload);
+      otherHolders.put(key, sender);
     } else if (awaited != null) {
       awaited.clear(sender);
     }
   }
 
-  void stopAwaiting(int[] lostWorkers) {
-    awaitedWorkers.values().forEach(awaited -> IntStream.of(lostWorkers).forEach(awaited::clear));
+  /** Restores the second copy of each total, so that a further loss does not repeat the round. */
+  void removeWorker(int lostWorker) {
+    awaitedWorkers.values().forEach(awaited -> awaited.clear(lostWorker));
+    otherHolders.keySet().stream()
+        .filter(key -> totals.containsKey(key) && otherHolders.getOrDefault(key, -1) == lostWorker)
+        .toList()
+        .forEach(this::replicateTotal);
   }
 
   /** Probes the awaited workers, and returns the last round with a total that none can send. */
@@ -105,6 +118,9 @@ final class TotalStore {
 
   private void sendCopy(int worker, Key key) {
     ByteBuffer total = totals.get(key);
+    if (total != null) {
+      otherHolders.put(key, worker);
+    }
     TotalCopy.Builder copy =
         TotalCopy.newBuilder().setKey(key.toMessage()).setMissing(total == null);
     router.sendMessage(

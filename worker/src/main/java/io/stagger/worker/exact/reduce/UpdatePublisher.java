@@ -5,7 +5,6 @@ import io.stagger.worker.exact.proto.Update;
 import io.stagger.worker.exact.state.ShardUpdates.ShardUpdate;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +32,8 @@ final class UpdatePublisher {
   }
 
   /** Another worker may take the slot of a lost one, and subscribe again. */
-  void removeSubscribers(int[] lostWorkers) {
-    IntStream.of(lostWorkers).forEach(subscribers::clear);
+  void removeSubscriber(int lostWorker) {
+    subscribers.clear(lostWorker);
   }
 
   void publishUpdate(Update.Builder header, ByteBuffer payload) {

@@ -34,6 +34,15 @@ class CoverSelectorTest {
   }
 
   @Test
+  void usesASeriesWhoseDuplicateIsReplacedLater() {
+    CoverSelector selector = new CoverSelector();
+    selector.addPartial(1, createPartial(false, 0, 1, 2));
+    selector.addPartial(2, createPartial(false, 0, 1));
+    selector.addPartial(3, createPartial(false, 2, 3));
+    assertThat(listCoveredSlices(selector)).containsExactlyInAnyOrder(0, 1, 2, 3);
+  }
+
+  @Test
   void coversNoSliceTwiceInAnyOrderOfArrival() {
     Random random = new Random(1);
     for (int trial = 0; trial < 300; trial++) {
