@@ -105,6 +105,7 @@ public final class Leader {
             aborter,
             confirmer,
             cuts,
+            repair,
             settings.maxRunningJobs());
     commits = new CommitQueue(term, sessions, admission, monitor, aborter);
     leases = new LeaseTracker(term, sessions, blockClient, random);

@@ -4,6 +4,7 @@ import io.stagger.coordinator.proto.Cut;
 import io.stagger.coordinator.proto.CutSide;
 import io.stagger.coordinator.proto.CutUpdate;
 import io.stagger.transport.proto.WorkerInfo;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,27 +13,21 @@ import java.util.Set;
 public final class CutTable {
   private final Set<Cut> cuts = new LinkedHashSet<>();
 
-  public static boolean isSource(Cut cut, WorkerInfo worker) {
-    return cut.hasSource() ? contains(cut.getSource(), worker) : !contains(cut.getTarget(), worker);
-  }
-
-  public static boolean isTarget(Cut cut, WorkerInfo worker) {
-    return cut.hasTarget() ? contains(cut.getTarget(), worker) : !contains(cut.getSource(), worker);
-  }
-
   /** Returns whether the two workers are on different sides of {@code cut}. */
   public static boolean separates(Cut cut, WorkerInfo first, WorkerInfo second) {
-    return (isSource(cut, first) && isTarget(cut, second))
-        || (isSource(cut, second) && isTarget(cut, first));
+    return (contains(cut.getSource(), first) && contains(cut.getTarget(), second))
+        || (contains(cut.getSource(), second) && contains(cut.getTarget(), first));
+  }
+
+  /** Returns those of {@code workers} that are on {@code side}. */
+  public static List<WorkerInfo> selectSide(CutSide side, Collection<WorkerInfo> workers) {
+    return workers.stream().filter(worker -> contains(side, worker)).toList();
   }
 
   private static boolean contains(CutSide side, WorkerInfo worker) {
-    return switch (side.getScopeCase()) {
-      case INCARNATION -> side.getIncarnation() == worker.getIncarnation();
-      case HOST -> side.getHost().equals(worker.getHost());
-      case FAILURE_DOMAIN -> side.getFailureDomain().equals(worker.getFailureDomain());
-      case SCOPE_NOT_SET -> false;
-    };
+    return side.getFailureDomainsList().contains(worker.getFailureDomain())
+        || side.getHostsList().contains(worker.getHost())
+        || side.getIncarnationsList().contains(worker.getIncarnation());
   }
 
   public List<Cut> listCuts() {

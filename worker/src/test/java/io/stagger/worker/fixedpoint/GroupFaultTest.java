@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stagger.worker.node.StageHarness;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Faults of several workers or links, none of which the leader notices. */
+/**
+ * Faults of several workers or links, none of which the leader notices. GroupFaultScenarioTest has
+ * those that need the leader.
+ */
 class GroupFaultTest {
   private static final int WORKER_COUNT = 9;
   private static final int GROUP_SIZE = 3;
@@ -23,20 +25,10 @@ class GroupFaultTest {
     harness.runUntil(() -> fixture.countRounds() >= 2);
   }
 
+  /** Workers 3 and 4 share units in groups of three, and none in one group. */
   @Test
   void completesWhileTwoWorkersThatShareNoUnitArePaused() {
-    assertCompletesDuringPause(WORKER_COUNT);
-  }
-
-  @Test
-  @ExpectedToFail("only the home and the standby of a unit can run it")
-  void completesWhileBothHoldersOfAUnitArePaused() {
-    assertCompletesDuringPause(GROUP_SIZE);
-  }
-
-  /** Workers 3 and 4 share units in groups of three, and none in one group. */
-  private void assertCompletesDuringPause(int groupSize) {
-    startJob(groupSize);
+    startJob(WORKER_COUNT);
     harness.getProcess(3).pause();
     harness.getProcess(4).pause();
 
@@ -56,19 +48,6 @@ class GroupFaultTest {
     harness.getProcess(3).resume();
     harness.getProcess(4).resume();
 
-    fixture.awaitCertifiedRanks();
-  }
-
-  /** The other group could relay between the two. */
-  @Test
-  @ExpectedToFail("frames between two groups have no other route")
-  void completesWhileTheLinksBetweenTwoGroupsAreCut() {
-    startJob(GROUP_SIZE);
-    cutLinksBetweenFirstGroups();
-
-    harness.getSimulator().runFor(Duration.ofSeconds(30));
-
-    assertThat(harness.isFinished()).isTrue();
     fixture.awaitCertifiedRanks();
   }
 

@@ -25,7 +25,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps the {@link CutTable} current. A link is <em>suspected</em> when an attempt or a copy gets
@@ -92,8 +92,8 @@ public final class CutDetector {
             .filter(link -> !isKnown(link))
             .map(link ->
                 Cut.newBuilder()
-                    .setSource(CutSide.newBuilder().setIncarnation(link.source().getIncarnation()))
-                    .setTarget(CutSide.newBuilder().setIncarnation(link.target().getIncarnation()))
+                    .setSource(CutSide.newBuilder().addIncarnations(link.source().getIncarnation()))
+                    .setTarget(CutSide.newBuilder().addIncarnations(link.target().getIncarnation()))
                     .setAcceptsConnections(true)
                     .build())
             .toList());
@@ -137,29 +137,33 @@ public final class CutDetector {
   /** The surveys end together, so that jobs choose their workers once, from all the cuts. */
   private void surveyFailedLinks(Map<Link, Boolean> results) {
     List<WorkerInfo> workers = listShuffledWorkers();
-    Set<Set<String>> domainPairs = new HashSet<>();
-    List<Link> failed =
-        results.keySet().stream().filter(link -> !results.getOrDefault(link, true)).toList();
-    List<CutSurvey> surveys =
-        failed.stream()
-            .filter(link -> domainPairs.add(getDomains(link)))
-            .limit(MAX_SURVEYS)
-            .map(link -> new CutSurvey(link, workers))
-            .toList();
+    Set<WorkerInfo> ends = new HashSet<>();
+    List<CutSurvey> surveys = new ArrayList<>();
+    results.forEach((link, isConnected) -> {
+      List<WorkerInfo> linkEnds = List.of(link.source(), link.target());
+      if (!isConnected && surveys.size() < MAX_SURVEYS && Collections.disjoint(ends, linkEnds)) {
+        ends.addAll(linkEnds);
+        surveys.add(new CutSurvey(link, workers));
+      }
+    });
     if (surveys.isEmpty()) {
       isInvestigating = false;
-      return;
+    } else {
+      prober.probeLinks(
+          surveys.stream().flatMap(survey -> survey.listAdjacentLinks().stream()).toList(),
+          adjacent -> confirmSides(surveys, adjacent));
     }
-    Set<Link> links = new LinkedHashSet<>();
-    surveys.forEach(survey -> links.addAll(survey.listSampleLinks()));
+  }
+
+  private void confirmSides(List<CutSurvey> surveys, Map<Link, Boolean> adjacent) {
     prober.probeLinks(
-        links,
-        surveyResults -> {
+        surveys.stream().flatMap(survey -> survey.listCrossingLinks(adjacent).stream()).toList(),
+        crossing -> {
           isInvestigating = false;
           List<Cut> found = new ArrayList<>();
           for (CutSurvey survey : surveys) {
             Link link = survey.broken();
-            Cut cut = survey.inferCut(surveyResults);
+            Cut cut = survey.inferCut(adjacent, crossing);
             if (cut != null
                 && found.stream()
                     .noneMatch(other -> CutTable.separates(other, link.source(), link.target()))) {
@@ -168,10 +172,6 @@ public final class CutDetector {
           }
           proposeCuts(found);
         });
-  }
-
-  private static Set<String> getDomains(Link link) {
-    return Set.copyOf(List.of(link.source().getFailureDomain(), link.target().getFailureDomain()));
   }
 
   private void proposeCuts(List<Cut> found) {
@@ -205,15 +205,10 @@ public final class CutDetector {
 
   private List<Link> sampleLinks(Cut cut) {
     List<WorkerInfo> workers = listShuffledWorkers();
-    List<WorkerInfo> sources =
-        workers.stream().filter(worker -> CutTable.isSource(cut, worker)).toList();
-    List<WorkerInfo> targets =
-        workers.stream().filter(worker -> CutTable.isTarget(cut, worker)).toList();
-    return IntStream.range(0, sources.isEmpty() || targets.isEmpty() ? 0 : CHECKED_LINK_COUNT)
-        .mapToObj(index ->
-            new Link(sources.get(index % sources.size()), targets.get(index % targets.size())))
-        .distinct()
-        .toList();
+    return Link.pairWorkers(
+        CutTable.selectSide(cut.getSource(), workers),
+        CutTable.selectSide(cut.getTarget(), workers),
+        CHECKED_LINK_COUNT);
   }
 
   private List<WorkerInfo> listShuffledWorkers() {
@@ -231,14 +226,14 @@ public final class CutDetector {
   }
 
   private String describeSide(CutSide side) {
-    return switch (side.getScopeCase()) {
-      case INCARNATION -> {
-        WorkerRecord worker = term.getState().getWorkers().findIncarnation(side.getIncarnation());
-        yield worker == null ? "a former worker" : "worker " + worker.getInfo().getNodeId();
-      }
-      case HOST -> "host " + side.getHost();
-      case FAILURE_DOMAIN -> "failure domain " + side.getFailureDomain();
-      case SCOPE_NOT_SET -> "the other workers";
-    };
+    Stream<String> nodeIds =
+        term.getState().getWorkers().listWorkers().stream()
+            .map(WorkerRecord::getInfo)
+            .filter(worker -> side.getIncarnationsList().contains(worker.getIncarnation()))
+            .map(WorkerInfo::getNodeId);
+    return Stream.of(side.getFailureDomainsList().stream(), side.getHostsList().stream(), nodeIds)
+        .flatMap(names -> names)
+        .toList()
+        .toString();
   }
 }

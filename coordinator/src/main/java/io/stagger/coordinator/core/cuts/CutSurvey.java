@@ -1,147 +1,143 @@
 package io.stagger.coordinator.core.cuts;
 
-import io.stagger.coordinator.metadata.CutTable;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.stagger.coordinator.proto.Cut;
 import io.stagger.coordinator.proto.CutSide;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the extent of the cut behind one {@code broken} link, from a sample of the links between
- * the hosts and failure domains of its ends, and to other domains.
+ * Finds the extent of the cut behind one {@code broken} link. One side has the workers that cannot
+ * reach the link's target, and the other those that its source cannot reach. So it finds a faulty
+ * worker, a pair of hosts and a pair of racks alike, whether or not they are failure domains.
  *
  * @param workers those that answer the leader, in random order
  */
 record CutSurvey(Link broken, List<WorkerInfo> workers) {
-  /** The number of other hosts of each end's failure domain, and of other domains, in a sample. */
-  private static final int SAMPLE_SIZE = 2;
+  /** Lists the links from the broken one's source, and to its target. */
+  List<Link> listAdjacentLinks() {
+    return workers.stream()
+        .flatMap(worker -> Stream.of(getLinkFromSource(worker), getLinkToTarget(worker)))
+        .filter(link -> !link.source().equals(link.target()))
+        .toList();
+  }
 
-  /** Lists at most 38 links, whatever the size of the cluster. */
-  Set<Link> listSampleLinks() {
-    Set<String> endDomains =
-        Set.copyOf(List.of(broken.source().getFailureDomain(), broken.target().getFailureDomain()));
-    List<WorkerInfo> outsiders =
-        selectDistinct(
-            workers.stream().filter(worker -> !endDomains.contains(worker.getFailureDomain())),
-            WorkerInfo::getFailureDomain);
-    List<WorkerInfo> sources = sampleNeighbors(broken.source());
-    List<WorkerInfo> targets = sampleNeighbors(broken.target());
-    Set<Link> links = new LinkedHashSet<>();
-    addLinks(links, sources, targets);
-    addLinks(links, sources, outsiders);
-    addLinks(links, outsiders, targets);
-    // These distinguish a faulty worker or host from a cut around its failure domain.
-    addLinks(links, List.of(broken.source()), sources);
-    addLinks(links, targets, List.of(broken.target()));
+  /** Lists the broken link and one for each worker of the sides that {@code adjacent} indicates. */
+  List<Link> listCrossingLinks(Map<Link, Boolean> adjacent) {
+    List<WorkerInfo> sources = listSources(adjacent);
+    List<WorkerInfo> targets = listTargets(adjacent);
+    List<Link> links =
+        new ArrayList<>(
+            Link.pairWorkers(sources, targets, Math.max(sources.size(), targets.size())));
+    links.add(broken);
     return links;
   }
 
   /**
-   * Returns the cut with the most pairs of workers that contains the broken link and no connected
-   * one. Returns null if no link has connected, as on a network that is congested everywhere.
+   * Returns the cut that the results of both lists of links show. Returns null if the broken link
+   * has connected, or if no link has, as on a network that is congested everywhere.
    */
-  @Nullable Cut inferCut(Map<Link, Boolean> results) {
-    List<Link> connected = results.keySet().stream().filter(results::get).toList();
-    if (connected.isEmpty() || results.getOrDefault(broken, true)) {
+  @Nullable Cut inferCut(Map<Link, Boolean> adjacent, Map<Link, Boolean> crossing) {
+    if (!hasFailed(broken, adjacent)
+        || !hasFailed(broken, crossing)
+        || listAdjacentLinks().stream().noneMatch(link -> hasConnected(link, adjacent))) {
       return null;
     }
-    Cut widest = null;
-    long maxPairCount = 0;
-    for (Cut cut : listCandidates()) {
-      long pairCount =
-          workers.stream().filter(worker -> CutTable.isSource(cut, worker)).count()
-              * workers.stream().filter(worker -> CutTable.isTarget(cut, worker)).count();
-      if (pairCount > maxPairCount
-          && connected.stream().noneMatch(link -> crosses(link, cut))
-          && isSampled(cut, results.keySet())) {
-        widest = cut;
-        maxPairCount = pairCount;
-      }
-    }
-    return widest;
+    // Unless the sides are confirmed, the cut has only links whose own probes have failed.
+    List<WorkerInfo> sources =
+        listCrossingLinks(adjacent).stream().anyMatch(link -> hasConnected(link, crossing))
+            ? List.of(broken.source())
+            : listSources(adjacent);
+    List<WorkerInfo> targets = listTargets(adjacent);
+    return Cut.newBuilder()
+        .setSource(describeSide(sources, listProbed(adjacent)))
+        .setTarget(describeSide(targets, listProbed(adjacent)))
+        .build();
   }
 
-  private static boolean crosses(Link link, Cut cut) {
-    return CutTable.isSource(cut, link.source()) && CutTable.isTarget(cut, link.target());
+  /** A worker that reaches neither end is on neither side, and gets a survey of its own. */
+  private List<WorkerInfo> listSources(Map<Link, Boolean> results) {
+    return workers.stream()
+        .filter(worker ->
+            hasFailed(getLinkToTarget(worker), results)
+                && !hasFailed(getLinkFromSource(worker), results))
+        .toList();
   }
 
-  /** A lost probe must not widen the cut, so most of the sample's links across it need a result. */
-  private boolean isSampled(Cut cut, Set<Link> answered) {
-    List<Link> sample = listSampleLinks().stream().filter(link -> crosses(link, cut)).toList();
-    return 2 * sample.stream().filter(answered::contains).count() > sample.size();
+  private List<WorkerInfo> listTargets(Map<Link, Boolean> results) {
+    return workers.stream()
+        .filter(worker ->
+            hasFailed(getLinkFromSource(worker), results)
+                && !hasFailed(getLinkToTarget(worker), results))
+        .toList();
   }
 
-  /** Lists the cuts with disjoint sides that contain the broken link, narrow ones first. */
-  private List<Cut> listCandidates() {
-    List<Cut> cuts = new ArrayList<>();
-    List<CutSide> sources = listSides(broken.source(), broken.target());
-    List<CutSide> targets = listSides(broken.target(), broken.source());
-    for (CutSide source : sources) {
-      targets.forEach(
-          target -> cuts.add(Cut.newBuilder().setSource(source).setTarget(target).build()));
-    }
-    sources.forEach(source -> cuts.add(Cut.newBuilder().setSource(source).build()));
-    targets.forEach(target -> cuts.add(Cut.newBuilder().setTarget(target).build()));
-    cuts.removeIf(cut ->
-        workers.stream()
-            .anyMatch(worker -> CutTable.isSource(cut, worker) && CutTable.isTarget(cut, worker)));
-    return cuts;
+  /** Lists the workers whose side is known, since none of their results is missing. */
+  private List<WorkerInfo> listProbed(Map<Link, Boolean> results) {
+    return workers.stream()
+        .filter(worker ->
+            Stream.of(getLinkFromSource(worker), getLinkToTarget(worker))
+                .allMatch(link -> link.source().equals(link.target()) || results.containsKey(link)))
+        .toList();
   }
 
-  /** Lists the sides that contain {@code end} but not {@code otherEnd}. */
-  private static List<CutSide> listSides(WorkerInfo end, WorkerInfo otherEnd) {
-    List<CutSide> sides = new ArrayList<>();
-    sides.add(CutSide.newBuilder().setIncarnation(end.getIncarnation()).build());
-    if (!end.getHost().equals(otherEnd.getHost())) {
-      sides.add(CutSide.newBuilder().setHost(end.getHost()).build());
-    }
-    if (!end.getFailureDomain().equals(otherEnd.getFailureDomain())) {
-      sides.add(CutSide.newBuilder().setFailureDomain(end.getFailureDomain()).build());
-    }
-    return sides;
+  /**
+   * Names a whole failure domain or host where all of its {@code probed} workers are among {@code
+   * members}, so that the side also has those that restart or join there.
+   */
+  private static CutSide describeSide(List<WorkerInfo> members, List<WorkerInfo> probed) {
+    Set<WorkerInfo> outsiders = new HashSet<>(probed);
+    members.forEach(outsiders::remove);
+    Set<String> otherDomains = groupWorkers(outsiders, WorkerInfo::getFailureDomain).keySet();
+    Set<String> otherHosts = groupWorkers(outsiders, WorkerInfo::getHost).keySet();
+    CutSide.Builder side = CutSide.newBuilder();
+    groupWorkers(members, WorkerInfo::getFailureDomain)
+        .forEach((domain, domainMembers) -> {
+          Map<String, List<WorkerInfo>> hosts = groupWorkers(domainMembers, WorkerInfo::getHost);
+          if (hosts.size() > 1 && !otherDomains.contains(domain)) {
+            side.addFailureDomains(domain);
+            return;
+          }
+          hosts.forEach((host, hostMembers) -> {
+            if (otherHosts.contains(host)) {
+              hostMembers.forEach(member -> side.addIncarnations(member.getIncarnation()));
+            } else {
+              side.addHosts(host);
+            }
+          });
+        });
+    return side.build();
   }
 
-  /** Lists {@code end}, another worker of its host, and some of other hosts of its domain. */
-  private List<WorkerInfo> sampleNeighbors(WorkerInfo end) {
-    List<WorkerInfo> others =
-        workers.stream()
-            .filter(worker -> !worker.equals(broken.source()) && !worker.equals(broken.target()))
-            .toList();
-    List<WorkerInfo> sample = new ArrayList<>(List.of(end));
-    others.stream()
-        .filter(worker -> worker.getHost().equals(end.getHost()))
-        .limit(1)
-        .forEach(sample::add);
-    sample.addAll(
-        selectDistinct(
-            others.stream()
-                .filter(worker ->
-                    worker.getFailureDomain().equals(end.getFailureDomain())
-                        && !worker.getHost().equals(end.getHost())),
-            WorkerInfo::getHost));
-    return sample;
+  private static Map<String, List<WorkerInfo>> groupWorkers(
+      Collection<WorkerInfo> workers, Function<WorkerInfo, String> getKey) {
+    return workers.stream().collect(groupingBy(getKey, TreeMap::new, toList()));
   }
 
-  private static List<WorkerInfo> selectDistinct(
-      Stream<WorkerInfo> candidates, Function<WorkerInfo, String> getKey) {
-    Set<String> keys = new HashSet<>();
-    return candidates.filter(worker -> keys.add(getKey.apply(worker))).limit(SAMPLE_SIZE).toList();
+  private Link getLinkFromSource(WorkerInfo worker) {
+    return new Link(broken.source(), worker);
   }
 
-  private static void addLinks(
-      Set<Link> links, List<WorkerInfo> sources, List<WorkerInfo> targets) {
-    for (WorkerInfo source : sources) {
-      targets.stream()
-          .filter(target -> !target.equals(source))
-          .forEach(target -> links.add(new Link(source, target)));
-    }
+  private Link getLinkToTarget(WorkerInfo worker) {
+    return new Link(worker, broken.target());
+  }
+
+  private static boolean hasFailed(Link link, Map<Link, Boolean> results) {
+    return !results.getOrDefault(link, true);
+  }
+
+  private static boolean hasConnected(Link link, Map<Link, Boolean> results) {
+    return results.getOrDefault(link, false);
   }
 }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -48,7 +49,7 @@ final class LinkProber {
   /** {@code onResults} gets whether each link has connected, except for those without evidence. */
   void probeLinks(Collection<Link> links, Consumer<Map<Link, Boolean>> onResults) {
     Map<Long, Link> pendingLinks = new LinkedHashMap<>();
-    for (Link link : links) {
+    for (Link link : new LinkedHashSet<>(links)) {
       long requestId = term.getFirstScope() + requestCount++;
       pendingLinks.put(requestId, link);
       term.sendMessage(

@@ -103,10 +103,17 @@ public final class RepairScheduler {
 
   /** Copies blocks whose holders are up but do not answer. */
   public void requestExtraCopies(Collection<BlockId> blockIds) {
+    requestExtraCopies(blockIds, Set.of());
+  }
+
+  /** Gives each block one more copy, on one of {@code avoidedTargets} only as a last resort. */
+  public void requestExtraCopies(Collection<BlockId> blockIds, Set<WorkerInfo> avoidedTargets) {
     for (BlockId block : blockIds) {
-      RepairQueue.Entry entry = queue.findEntry(block);
-      if (!isCopying(block) && (entry == null || !entry.isForced)) {
-        queueBlock(block).isForced = true;
+      RepairQueue.Entry previous = queue.findEntry(block);
+      if (!isCopying(block) && (previous == null || !previous.isForced)) {
+        RepairQueue.Entry entry = queueBlock(block);
+        entry.isForced = true;
+        entry.triedTargets.addAll(avoidedTargets);
       }
     }
   }
@@ -322,8 +329,10 @@ public final class RepairScheduler {
     }
     Set<String> usedDomains = blocks.listSchedulableDomains(block);
     int expectedCopyCount = countExpectedCopies(block, usedDomains);
+    List<WorkerInfo> holders = blocks.listLiveHolders(block);
     Optional<Long> maxFreeBytes =
         targets.stream()
+            .filter(worker -> term.getState().getCuts().canReachAny(worker, holders))
             .filter(worker -> !usedDomains.contains(worker.getFailureDomain()))
             .findFirst()
             .map(this::getFreeBytes);
@@ -353,8 +362,12 @@ public final class RepairScheduler {
       RepairQueue.Entry entry, List<WorkerInfo> targets, List<WorkerInfo> freeSlots) {
     Set<String> usedDomains = blocks.listSchedulableDomains(entry.block);
     long length = blocks.getLength(entry.block);
+    List<WorkerInfo> holders = blocks.listLiveHolders(entry.block);
     Predicate<WorkerInfo> isPossibleTarget =
-        worker -> !usedDomains.contains(worker.getFailureDomain()) && getFreeBytes(worker) > length;
+        worker ->
+            !usedDomains.contains(worker.getFailureDomain())
+                && getFreeBytes(worker) > length
+                && term.getState().getCuts().canReachAny(worker, holders);
     if (targets.stream().filter(isPossibleTarget).allMatch(entry.triedTargets::contains)) {
       entry.triedTargets.clear();
     }

@@ -3,6 +3,7 @@ package io.stagger.coordinator.core.scheduling;
 import io.stagger.coordinator.core.cuts.CutDetector;
 import io.stagger.coordinator.core.membership.FailureDomainProbe;
 import io.stagger.coordinator.core.membership.WorkerSessions;
+import io.stagger.coordinator.core.repair.RepairScheduler;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.JobTable;
@@ -54,7 +55,8 @@ final class AttemptScheduler {
       Admission admission,
       DeferredFailures deferredFailures,
       JobAborter aborter,
-      CutDetector cuts) {
+      CutDetector cuts,
+      RepairScheduler repair) {
     this.term = term;
     this.sessions = sessions;
     this.monitor = monitor;
@@ -66,7 +68,7 @@ final class AttemptScheduler {
     diskShortages = new DiskShortagePolicy(term, sessions, monitor, aborter, admission);
     lateWorkers = new LateWorkerPolicy(sessions, admission);
     brokenLinks = new BrokenLinkPolicy(term, sessions, cuts);
-    exclusions = new ExclusionPolicy(term, admission, brokenLinks);
+    exclusions = new ExclusionPolicy(term, admission, brokenLinks, repair);
     failingHosts = new FailingHostPolicy(term.getState());
     binder = new SlotBinder(term, sessions);
     grids = new GridSwitcher(term, sessions, outOfMemory);

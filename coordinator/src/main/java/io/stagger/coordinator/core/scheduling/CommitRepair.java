@@ -115,7 +115,8 @@ final class CommitRepair {
         workers.stream()
             .filter(worker ->
                 !worker.getFailureDomain().equals(holders.getFirst().getFailureDomain())
-                    && !repair.failedTargets.contains(worker))
+                    && !repair.failedTargets.contains(worker)
+                    && term.getState().getCuts().canReachAny(worker, holders))
             .min(Comparator.comparingInt(worker -> copyCounts.getOrDefault(worker, 0)))
             .orElse(null);
     if (target != null && copyCounts.getOrDefault(target, 0) < MAX_COPIES_PER_TARGET) {

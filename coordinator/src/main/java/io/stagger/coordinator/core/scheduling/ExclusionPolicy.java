@@ -1,6 +1,8 @@
 package io.stagger.coordinator.core.scheduling;
 
+import io.stagger.coordinator.core.repair.RepairScheduler;
 import io.stagger.coordinator.core.term.Term;
+import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.CutTable;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.WorkerTable;
@@ -12,6 +14,7 @@ import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.AttemptReport;
+import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
@@ -37,11 +40,14 @@ final class ExclusionPolicy {
   private final Term term;
   private final Admission admission;
   private final BrokenLinkPolicy brokenLinks;
+  private final RepairScheduler repair;
   private final WorkerExclusions exclusions;
   private final Set<String> jobIdsNeedingAllHosts = new HashSet<>();
   private final Set<String> jobIdsNeedingAllWorkers = new HashSet<>();
 
-  ExclusionPolicy(Term term, Admission admission, BrokenLinkPolicy brokenLinks) {
+  ExclusionPolicy(
+      Term term, Admission admission, BrokenLinkPolicy brokenLinks, RepairScheduler repair) {
+    this.repair = repair;
     this.term = term;
     this.admission = admission;
     this.brokenLinks = brokenLinks;
@@ -131,9 +137,10 @@ final class ExclusionPolicy {
     private final JobRecord job;
     private final Set<WorkerInfo> members = new LinkedHashSet<>();
 
-    /** The live holders of each block that the job needs. */
-    private final Set<List<WorkerInfo>> holderSets = new HashSet<>();
+    /** The blocks that the job needs, by their live holders. */
+    private final Map<List<WorkerInfo>, List<BlockId>> blocksByHolders = new LinkedHashMap<>();
 
+    private boolean hasRequestedCopies;
     private Set<WorkerInfo> excluded = Set.of();
     private List<WorkerInfo> selected;
 
@@ -149,14 +156,16 @@ final class ExclusionPolicy {
           addHolders(stage.getRecord().getCheckpoint());
         }
       }
-      holderSets.remove(List.of());
+      blocksByHolders.remove(List.of());
     }
 
     private void addHolders(Manifest manifest) {
-      manifest
-          .getEntriesList()
-          .forEach(entry ->
-              holderSets.add(term.getState().getBlocks().listLiveHolders(entry.getBlock())));
+      for (BlockId block : BlockTable.listBlockIds(manifest)) {
+        blocksByHolders
+            .computeIfAbsent(
+                term.getState().getBlocks().listLiveHolders(block), _ -> new ArrayList<>())
+            .add(block);
+      }
     }
 
     /** Excludes first the side that is cut from the most threads for each of its own. */
@@ -182,10 +191,8 @@ final class ExclusionPolicy {
       workers.removeAll(excluded);
       Map<List<WorkerInfo>, Set<WorkerInfo>> opponentsBySide = new LinkedHashMap<>();
       for (Cut cut : cuts) {
-        List<WorkerInfo> sources =
-            workers.stream().filter(worker -> CutTable.isSource(cut, worker)).toList();
-        List<WorkerInfo> targets =
-            workers.stream().filter(worker -> CutTable.isTarget(cut, worker)).toList();
+        List<WorkerInfo> sources = CutTable.selectSide(cut.getSource(), workers);
+        List<WorkerInfo> targets = CutTable.selectSide(cut.getTarget(), workers);
         if (!sources.isEmpty() && !targets.isEmpty()) {
           opponentsBySide.computeIfAbsent(targets, _ -> new HashSet<>()).addAll(sources);
           opponentsBySide.computeIfAbsent(sources, _ -> new HashSet<>()).addAll(targets);
@@ -202,23 +209,35 @@ final class ExclusionPolicy {
           .sum();
     }
 
-    /** Returns false if the job cannot spare {@code workers}. */
+    /**
+     * Returns false if the job cannot spare {@code workers}. If it needs only their blocks, it has
+     * those copied to others, so that a later call succeeds.
+     */
     boolean tryExclude(List<WorkerInfo> workers) {
       Set<WorkerInfo> extended = new HashSet<>(excluded);
       extended.addAll(workers);
       List<WorkerInfo> fewer =
           selected.stream().filter(worker -> !extended.contains(worker)).toList();
-      boolean isSufficient =
-          WorkerTable.countFailureDomains(fewer) >= BlockClient.DURABLE_COPY_COUNT
-              && (!needsAllHosts(job)
-                  || LateWorkerPolicy.countHosts(fewer) == LateWorkerPolicy.countHosts(selected))
-              && holderSets.stream().noneMatch(extended::containsAll)
-              && admission.findShortage(job.getReservation(), fewer) == null;
-      if (isSufficient) {
+      if (WorkerTable.countFailureDomains(fewer) < BlockClient.DURABLE_COPY_COUNT
+          || (needsAllHosts(job)
+              && LateWorkerPolicy.countHosts(fewer) < LateWorkerPolicy.countHosts(selected))
+          || admission.findShortage(job.getReservation(), fewer) != null) {
+        return false;
+      }
+      List<BlockId> exclusiveBlocks =
+          blocksByHolders.entrySet().stream()
+              .filter(entry -> extended.containsAll(entry.getKey()))
+              .flatMap(entry -> entry.getValue().stream())
+              .toList();
+      if (exclusiveBlocks.isEmpty()) {
         excluded = extended;
         selected = fewer;
+      } else if (!hasRequestedCopies) {
+        // Only for the first choice, since one side of a cut stays.
+        hasRequestedCopies = true;
+        repair.requestExtraCopies(exclusiveBlocks, extended);
       }
-      return isSufficient;
+      return exclusiveBlocks.isEmpty();
     }
   }
 }

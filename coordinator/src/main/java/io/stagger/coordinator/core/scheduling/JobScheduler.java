@@ -3,6 +3,7 @@ package io.stagger.coordinator.core.scheduling;
 import io.stagger.coordinator.core.cuts.CutDetector;
 import io.stagger.coordinator.core.membership.FailureDomainProbe;
 import io.stagger.coordinator.core.membership.WorkerSessions;
+import io.stagger.coordinator.core.repair.RepairScheduler;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.JobTable;
@@ -45,6 +46,7 @@ public final class JobScheduler {
       JobAborter aborter,
       ResultConfirmer confirmer,
       CutDetector cuts,
+      RepairScheduler repair,
       int maxRunningJobs) {
     this.term = term;
     this.sessions = sessions;
@@ -56,7 +58,8 @@ public final class JobScheduler {
     this.maxRunningJobs = maxRunningJobs;
     deadlines = new DeadlineTracker(term, sessions);
     attempts =
-        new AttemptScheduler(term, sessions, monitor, admission, deferredFailures, aborter, cuts);
+        new AttemptScheduler(
+            term, sessions, monitor, admission, deferredFailures, aborter, cuts, repair);
     jobs = term.getState().getJobs();
   }
 
