@@ -132,9 +132,11 @@ public final class ReliableLink {
     }
   }
 
-  /** Returns whether the peer has sent nothing for 2 s in which messages to it were in flight. */
+  /** Like {@link #isPeerUnreachable}, but after 2 s, or longer under overload. */
   public boolean isPeerSilent() {
-    return !closed && ticksWithoutFrame >= SILENT_TICKS;
+    return !closed
+        && ticksWithoutFrame
+            >= Math.min(SILENT_TICKS * loop.getOverloadFactor(), UNREACHABLE_TICKS);
   }
 
   /** Returns whether the peer has sent nothing for 30 s in which messages to it were in flight. */
@@ -206,13 +208,15 @@ public final class ReliableLink {
   private void scheduleTick() {
     if (!tickScheduled && (ackOwed || !inFlight.isEmpty())) {
       tickScheduled = true;
-      loop.schedule(TICK_INTERVAL, this::onTick);
+      int factor = loop.getOverloadFactor();
+      loop.schedule(Duration.ofNanos(factor * TICK_INTERVAL.toNanos()), () -> onTick(factor));
     }
   }
 
-  private void onTick() {
+  /** Overload delays acknowledgements and probes, but not {@link #isPeerUnreachable}. */
+  private void onTick(int overloadFactor) {
     tickScheduled = false;
-    ticksWithoutFrame += inFlight.isEmpty() ? 0 : 1;
+    ticksWithoutFrame += inFlight.isEmpty() ? 0 : overloadFactor;
     if (!inFlight.isEmpty() && ++ticksWithoutProgress % PROBE_INTERVAL_TICKS == FIRST_PROBE_TICK) {
       transmitFrame(PROBE, getSentCount(), retransmissionCount, EMPTY);
     } else if (ackOwed && ++ackDelayTicks >= MAX_ACK_DELAY_TICKS) {
