@@ -21,6 +21,18 @@ public final class UnitPlanner {
    */
   private static final double LOAD_TOLERANCE = 0.25;
 
+  /**
+   * A slot that has read little of a graph's input is probably slow, and both the import and the
+   * iteration would wait for blocks that it receives. Such slots get less than their shares, by up
+   * to this fraction of all weight.
+   */
+  private static final double MAX_UNUSED_NEW_FRACTION = 0.04;
+
+  /** The same for a stored graph, in which other slots may have replaced further slow builders. */
+  private static final double MAX_UNUSED_GRAPH_FRACTION = 0.06;
+
+  private static final double MIN_SLOW_SHARE = 1.0 / 8;
+
   /** The units of one role, home or standby, and the weight that each slot has in that role. */
   private final class Role {
     private final int[] slots = new int[weights.length];
@@ -105,7 +117,7 @@ public final class UnitPlanner {
    * @param keepsGroups whether a unit's two slots are in one group, if that has two failure domains
    */
   public UnitSlots planUnits(int[][] holders, boolean keepsGroups) {
-    assignHomes(holders);
+    assignHomes(holders, keepsGroups ? MAX_UNUSED_GRAPH_FRACTION : 0);
     assignStandbys(holders, listStandbyCandidates(keepsGroups));
     return new UnitSlots(homes.slots, standbys.slots);
   }
@@ -114,7 +126,7 @@ public final class UnitPlanner {
    * As {@link #planUnits} for a graph, whose slots also stay within the limits of {@code memory}.
    */
   public UnitSlots planGraphUnits(int[][] holders, MemoryBalancer memory) {
-    assignHomes(holders);
+    assignHomes(holders, MAX_UNUSED_GRAPH_FRACTION);
     memory.balanceHomes(homes.slots, weights, holders, usableSlots);
     int[][] candidatesByHome = listStandbyCandidates(/* keepsGroups= */ true);
     assignStandbys(holders, candidatesByHome);
@@ -140,13 +152,44 @@ public final class UnitPlanner {
     }
     if (remoteWeight > Arrays.stream(weights).sum() / 2) {
       assignFirstHolders(holders);
+      boolean hasSlowSlots = keepsGroups && tryLowerSlowTargets();
       removeSurplus();
+      if (hasSlowSlots) {
+        spreadSurplus(holders);
+      }
       assignMissingHomes(holders);
     } else {
       Arrays.fill(holders, new int[0]);
     }
     assignStandbys(holders, listStandbyCandidates(keepsGroups));
     return new UnitSlots(homes.slots, standbys.slots);
+  }
+
+  /** Returns whether the targets of the slots that build far less than those are now lower. */
+  private boolean tryLowerSlowTargets() {
+    double[] lowered = targets.clone();
+    for (int slot : usableSlots) {
+      if (homes.loads[slot] < (1 - LOAD_TOLERANCE) * targets[slot]) {
+        lowered[slot] = Math.max(homes.loads[slot], MIN_SLOW_SHARE * targets[slot]);
+      }
+    }
+    double usedFraction = Arrays.stream(lowered).sum() / Arrays.stream(targets).sum();
+    if (usedFraction == 1 || usedFraction < 1 - MAX_UNUSED_NEW_FRACTION) {
+      return false;
+    }
+    Arrays.setAll(targets, slot -> lowered[slot] / usedFraction);
+    return true;
+  }
+
+  /** Chooses homes whose standby can be the builder, so that it sends each block only once. */
+  private void spreadSurplus(int[][] builders) {
+    int[][] candidatesByBuilder = listStandbyCandidates(/* keepsGroups= */ true);
+    for (int unit = 0; unit < weights.length; unit++) {
+      if (homes.slots[unit] == NO_SLOT && builders[unit].length > 0) {
+        int[] candidates = candidatesByBuilder[builders[unit][0]];
+        homes.assignUnit(unit, findMinimum(candidates, homes.getRelativeLoads(unit)));
+      }
+    }
   }
 
   private void assignRanges() {
@@ -162,16 +205,19 @@ public final class UnitPlanner {
     }
   }
 
-  private void assignHomes(int[][] holders) {
+  private void assignHomes(int[][] holders, double maxUnusedFraction) {
     if (Arrays.stream(holders).allMatch(slots -> slots.length == 0)) {
       assignRanges();
       return;
     }
     assignFirstHolders(holders);
-    if (!areHomesBalanced()) {
+    long holderCount = Arrays.stream(holders).flatMapToInt(IntStream::of).distinct().count();
+    // A slot without any block is new, and gets its whole share.
+    double unusedFraction = holderCount < usableSlots.length ? 0 : maxUnusedFraction;
+    if (!areHomesBalanced(unusedFraction)) {
       moveSurplusToHolders(holders);
     }
-    if (!areHomesBalanced()) {
+    if (!areHomesBalanced(unusedFraction)) {
       removeSurplus();
     }
     assignMissingHomes(holders);
@@ -202,14 +248,22 @@ public final class UnitPlanner {
     }
   }
 
-  private boolean areHomesBalanced() {
+  private boolean areHomesBalanced(double maxUnusedFraction) {
     double maxWeight = Arrays.stream(weights).max().orElse(0);
-    return IntStream.of(usableSlots)
-        .allMatch(slot ->
-            Math.abs(homes.loads[slot] - targets[slot])
-                    <= Math.max(LOAD_TOLERANCE * targets[slot], 0.99 * maxWeight)
-                && homes.loads[slot] - maxWeight
-                    <= weightPerMemoryByte * workers.get(slot).getMemoryBytes());
+    double allowedWeight = maxUnusedFraction * Arrays.stream(weights).sum();
+    for (int slot : usableSlots) {
+      double load = homes.loads[slot];
+      double tolerance = Math.max(LOAD_TOLERANCE * targets[slot], 0.99 * maxWeight);
+      if (load < targets[slot] - tolerance) {
+        allowedWeight -= targets[slot] - load;
+      }
+      if (allowedWeight < 0
+          || load > targets[slot] + tolerance
+          || load - maxWeight > weightPerMemoryByte * workers.get(slot).getMemoryBytes()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void moveSurplusToHolders(int[][] holders) {

@@ -61,6 +61,28 @@ class UnitPlannerTest {
   }
 
   @Test
+  void aFewSlowBuildersReceiveNoHomeUnitAndEachBlockIsSentOnce() {
+    SlotLayout layout = arrangeWorkers(createWorkers(250, 5));
+    // The neighbors of five slow builders have read half of their input.
+    int[] builders =
+        IntStream.range(0, 16_000)
+            .map(unit -> (unit + (unit % 3200 < 32 ? 15_936 : 0)) / 64 * 7 % 250)
+            .toArray();
+
+    UnitSlots units =
+        new UnitPlanner(layout, _ -> true, new long[16_000], 0).planNewUnits(builders, true);
+
+    assertValid(layout, units);
+    assertThat(countUnits(units.homes(), 0)).isBetween(32L, 34L);
+    IntStream.range(0, 250)
+        .forEach(slot -> assertThat(countUnits(units.homes(), slot)).isLessThanOrEqualTo(68));
+    assertThat(IntStream.range(0, 16_000))
+        .allMatch(unit ->
+            units.homes()[unit] == builders[unit] || units.standbys()[unit] == builders[unit]);
+    assertThat(planUnits(layout, listHolders(units)).homes()).isEqualTo(units.homes());
+  }
+
+  @Test
   void newUnitsFormRangesIfMostAreBuiltThere() {
     SlotLayout layout = arrangeWorkers(createWorkers(10, 5));
     int[] builders = IntStream.range(0, 160).map(unit -> unit % 4 == 0 ? 3 : unit / 16).toArray();
@@ -79,6 +101,20 @@ class UnitPlannerTest {
 
     assertThat(second.homes()).isEqualTo(first.homes());
     assertThat(second.standbys()).isEqualTo(first.standbys());
+  }
+
+  @Test
+  void aSlotThatHoldsHalfOfItsShareCopiesNoHomeUnit() {
+    SlotLayout layout = arrangeWorkers(createWorkers(32, 5));
+    int[][] holders = listHolders(planUnits(layout, new int[32 * 64][0]));
+    // Slot 1 has built the last units of slot 0, and stored them on their standbys and itself.
+    for (int unit = 32; unit < 64; unit++) {
+      holders[unit] = new int[] {holders[unit][1], 1};
+    }
+
+    int[] homes = planUnits(layout, holders).homes();
+
+    assertThat(IntStream.range(0, homes.length)).allMatch(unit -> homes[unit] == holders[unit][0]);
   }
 
   @Test
