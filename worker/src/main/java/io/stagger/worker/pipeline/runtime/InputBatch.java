@@ -14,6 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The inputs of several tasks, which are fetched together. The event loop fills it, and compute
@@ -99,6 +102,30 @@ final class InputBatch {
         && first.firstTask() == second.firstTask()
         && first.endTask() == second.endTask()
         && first.endPartition() >= second.firstPartition();
+  }
+
+  /** Takes the outputs of {@code producer} from this worker's store, whoever their holder is. */
+  void markLocal(TaskKey producer) {
+    for (MergedRange merged : mergedRanges) {
+      int index = producer.task() - merged.range.firstTask();
+      if (merged.phase == producer.phase() && index >= 0 && index < merged.requestedSlots.length) {
+        merged.missingProducers.clear(index);
+        merged.localProducers.set(index);
+      }
+    }
+  }
+
+  /**
+   * Stops waiting for the producers that none of {@code ranges} reads. The scheduler does not
+   * restore the lost inputs of a cancelled task.
+   */
+  void retainRanges(Stream<InputRange> ranges) {
+    if (!isComplete()) {
+      Set<MergedRange> retained = ranges.map(mergedByRange::get).collect(Collectors.toSet());
+      mergedRanges.stream()
+          .filter(merged -> !retained.contains(merged))
+          .forEach(merged -> merged.missingProducers.clear());
+    }
   }
 
   List<MergedRange> getMergedRanges() {

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -126,6 +127,28 @@ final class Lineage {
   boolean hasInputs(TaskKey key) {
     return chain.getPhase(key.phase()).listInputs(key.task()).stream()
         .allMatch(range -> phases.get(chain.findPhase(range.phase())).canRead(range));
+  }
+
+  /**
+   * Returns the main producers of the inputs of {@code key} whose outputs {@code slot} holds, and
+   * theirs in turn. Returns none if one of them cannot run now.
+   */
+  List<TaskKey> listRepeatableProducers(TaskKey key, int slot) {
+    Set<TaskKey> producers = new LinkedHashSet<>();
+    collectProducers(key, slot, producers);
+    return producers.stream().allMatch(this::hasInputs) ? List.copyOf(producers) : List.of();
+  }
+
+  private void collectProducers(TaskKey key, int slot, Set<TaskKey> producers) {
+    for (InputRange range : chain.getPhase(key.phase()).listInputs(key.task())) {
+      int phase = chain.findPhase(range.phase());
+      for (int task : phases.get(phase).streamMainProducers(range).toArray()) {
+        TaskKey producer = new TaskKey(phase, task);
+        if (phases.get(phase).getSlot(task) == slot && producers.add(producer)) {
+          collectProducers(producer, slot, producers);
+        }
+      }
+    }
   }
 
   /** Returns the estimated input of a task by holder, with negative keys for unknown ones. */

@@ -92,10 +92,14 @@ final class LoadBalancer {
     }
   }
 
+  /** Returns the time of {@code task} at the mean speed, or 0 if it is unknown. */
+  double estimateThreadNanos(PlannedTask task) {
+    return getTotals(task).estimateThreadNanos(task);
+  }
+
   /** Balances {@code queues}, all of which accept tasks. Only tasks that have their inputs move. */
   void balanceQueues(List<SlotQueue> queues, Predicate<TaskKey> hasInputs, long nowNanos) {
-    SplitBalancer.balanceSplits(
-        queues, task -> getTotals(task).estimateThreadNanos(task), minGainNanos, nowNanos);
+    SplitBalancer.balanceSplits(queues, this::estimateThreadNanos, minGainNanos, nowNanos);
     List<SlotQueue> thieves =
         new ArrayList<>(queues.stream().filter(SlotQueue::hasFreeThread).toList());
     if (thieves.isEmpty()) {
@@ -193,7 +197,7 @@ final class LoadBalancer {
         }
         threadNanos[index % queue.threadCount] += nanos;
         // Without a measurement, a second run would probably take as long as the first.
-        if (!entry.isStarted || totals.taskCount > 0) {
+        if ((!entry.isStarted || totals.taskCount > 0) && !entry.task.recomputesInputs()) {
           candidates.merge(
               entry.task.key(),
               new Candidate(queue, entry, threadNanos[index % queue.threadCount]),

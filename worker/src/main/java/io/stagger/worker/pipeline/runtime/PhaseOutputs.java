@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -200,14 +201,34 @@ final class PhaseOutputs {
       }
       return;
     }
-    totals.largePartitions.subMap(range.firstPartition(), range.endPartition()).values().stream()
-        .flatMap(List::stream)
-        .filter(large -> range.firstTask() <= large.task && large.task < endTask)
+    streamLargePartitions(totals, range)
         .forEach(large -> bytesBySlot.addTo(slots[large.task], large.byteCount));
     double taskFraction = (double) (endTask - range.firstTask()) / slots.length;
     bytesBySlot.addTo(
         InputFetcher.NO_SLOT,
         (long) (totals.otherBytes * taskFraction * computeOverlap(range, 0, totals.lastPartition)));
+  }
+
+  /** Returns the producers of {@code range}, without those that write little to each partition. */
+  IntStream streamMainProducers(InputRange range) {
+    OutputTotals totals = totalsByOutput.get(range.output());
+    if (range.endTask() - range.firstTask() <= MAX_NARROW_TASK_COUNT) {
+      return IntStream.range(range.firstTask(), Math.min(range.endTask(), slots.length));
+    }
+    return totals == null
+        ? IntStream.empty()
+        : streamLargePartitions(totals, range).mapToInt(LargePartition::task);
+  }
+
+  private static Stream<LargePartition> streamLargePartitions(
+      OutputTotals totals, InputRange range) {
+    return totals
+        .largePartitions
+        .subMap(range.firstPartition(), range.endPartition())
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .filter(large -> range.firstTask() <= large.task && large.task < range.endTask());
   }
 
   private long estimateTaskBytes(int task, InputRange range) {

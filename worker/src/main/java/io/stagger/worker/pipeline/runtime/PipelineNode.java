@@ -119,7 +119,7 @@ public final class PipelineNode implements FailureDetector.Listener {
             topology,
             fetches,
             lost -> sendToScheduler(PipelineMessage.newBuilder().setLostOutputs(lost)));
-    blockWriter = new BlockWriter(services.blocks, host, bufferBytes);
+    blockWriter = new BlockWriter(topology, services.blocks, host, bufferBytes);
     queue =
         new TaskQueue(
             topology,
@@ -330,6 +330,7 @@ public final class PipelineNode implements FailureDetector.Listener {
       scheduler = null;
     }
     copier.cancelCopies();
+    queue.cancelRecomputations();
     reports.discardMessages();
     term = newTerm;
     schedulerSlot = slot;

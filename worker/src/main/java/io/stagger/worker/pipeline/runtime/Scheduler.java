@@ -86,6 +86,10 @@ final class Scheduler {
 
   private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
   private final ReplicaPlanner replicas;
+
+  /** Exists once the phase that stores blocks has started. */
+  private @Nullable RecomputationBalancer recomputations;
+
   private boolean needsReview = true;
   private boolean isReconcileScheduled;
   private boolean isBalanceScheduled;
@@ -184,8 +188,7 @@ final class Scheduler {
       applyReport(queue, message.getReport(), message.getTaskTimes());
     } else if (message.hasStoring()) {
       TaskKey key = TaskKey.of(message.getStoring());
-      endRun(queue, key, message.getTaskTimes());
-      queue.storingTasks.add(key);
+      applyStoring(queue, key, message.getTaskTimes());
     } else if (message.hasCopied()) {
       replicas.onCopied(TaskKey.of(message.getCopied()), queue);
     } else if (message.hasDroppedCopy()) {
@@ -210,18 +213,32 @@ final class Scheduler {
       }
     }
     for (TaskRef task : inventory.getUnfinishedTasksList()) {
-      queue.adoptTask(
-          planTask(TaskKey.of(task), lineage.estimateInputBytes(TaskKey.of(task))),
-          services.loop.nanoTime());
+      queue.adoptTask(planTask(TaskKey.of(task)), services.loop.nanoTime());
     }
     needsReview = true;
   }
 
+  /** A run that recomputes its inputs continues, because it may store its blocks sooner. */
+  private void applyStoring(SlotQueue queue, TaskKey key, TaskTimes times) {
+    if (endRun(queue, key, times)) {
+      for (SlotQueue other : queueIndex.listQueues(key)) {
+        if (other.listOwnTasks().contains(key)) {
+          other.cancelTask(key, services.loop.nanoTime());
+        }
+      }
+    }
+    queue.storingTasks.add(key);
+  }
+
   private void applyReport(SlotQueue queue, TaskReport report, TaskTimes times) {
     TaskKey key = TaskKey.of(report);
+    long nowNanos = services.loop.nanoTime();
     endRun(queue, key, times);
-    queue.storingTasks.remove(key);
+    if (queue.storingTasks.remove(key) && recomputations != null) {
+      recomputations.recordCompletion(queue, nowNanos);
+    }
     if (lineage.isNeeded(key)) {
+      queueIndex.listQueues(key).forEach(other -> other.cancelTask(key, nowNanos));
       lineage.addReport(report, queue.slot);
       unassignedTasks.remove(key);
       if (replicas.coversSlot(queue.slot)) {
@@ -231,21 +248,18 @@ final class Scheduler {
       needsReview |= !hasLiveHolders(report, 1);
       if (key.phase() < lineage.getPhaseCount() - 1
           && lineage.getNeededTasks(key.phase()).isEmpty()) {
-        queues
-            .values()
-            .forEach(waiting -> waiting.resumeTasks(key.phase(), services.loop.nanoTime()));
+        queues.values().forEach(waiting -> waiting.resumeTasks(key.phase(), nowNanos));
       }
     }
   }
 
-  /** Ends all runs of a task, the first of which {@code queue} has computed. */
-  private void endRun(SlotQueue queue, TaskKey key, TaskTimes times) {
-    long nowNanos = services.loop.nanoTime();
-    SlotQueue.Entry entry = queue.removeTask(key, nowNanos);
+  /** Returns false if the run that {@code queue} has computed had been cancelled. */
+  private boolean endRun(SlotQueue queue, TaskKey key, TaskTimes times) {
+    SlotQueue.Entry entry = queue.removeTask(key, services.loop.nanoTime());
     if (entry != null) {
       balancer.recordTask(queue, entry.task, queues.get(entry.task.holderSlot()), times);
-      queueIndex.listQueues(key).forEach(other -> other.cancelTask(key, nowNanos));
     }
+    return entry != null;
   }
 
   private void applyLoss(SlotQueue reporter, LostOutputs lost) {
@@ -308,7 +322,13 @@ final class Scheduler {
     }
     if (lineage.getPhaseCount() > previousCount) {
       needsReview = true;
-      services.host.onStepScheduled(chain.getPhase(lineage.getPhaseCount() - 1));
+      Phase phase = chain.getPhase(lineage.getPhaseCount() - 1);
+      services.host.onStepScheduled(phase);
+      if (phase.listPartitionWeights().length > 0) {
+        recomputations =
+            new RecomputationBalancer(
+                lineage, this::planTask, balancer::estimateThreadNanos, services.loop.nanoTime());
+      }
     }
   }
 
@@ -328,6 +348,9 @@ final class Scheduler {
       }
     }
     lineage.findNeededTasks();
+    if (recomputations != null) {
+      recomputations.discardPlans();
+    }
     Set<TaskKey> assignedTasks = new HashSet<>();
     for (SlotQueue queue : queues.values()) {
       boolean isResponsive = services.detector.isResponsive(queue.slot);
@@ -335,7 +358,10 @@ final class Scheduler {
         TaskKey key = entry.task.key();
         boolean isDismissed =
             queue.spillFailure != null || (!entry.isStarted && (!isResponsive || isLeaving(queue)));
-        if (!lineage.isNeeded(key) || isDismissed) {
+        // Nothing restores the inputs of repeated producers.
+        boolean isBlocked =
+            !entry.task.producers().stream().map(PlannedTask::key).allMatch(lineage::hasInputs);
+        if (!lineage.isNeeded(key) || isDismissed || isBlocked) {
           queue.cancelTask(key, services.loop.nanoTime());
         } else if (isResponsive) {
           assignedTasks.add(key);
@@ -418,6 +444,10 @@ final class Scheduler {
         .orElse(null);
   }
 
+  private PlannedTask planTask(TaskKey key) {
+    return planTask(key, lineage.estimateInputBytes(key));
+  }
+
   private PlannedTask planTask(TaskKey key, Int2LongOpenHashMap bytesBySlot) {
     long pieceBytes = bytesBySlot.values().longStream().sum();
     int holderSlot =
@@ -443,7 +473,11 @@ final class Scheduler {
   private void balanceLoad() {
     isBalanceScheduled = false;
     if (!isClosed) {
-      balancer.balanceQueues(listUsableQueues(), lineage::hasInputs, services.loop.nanoTime());
+      List<SlotQueue> usable = listUsableQueues();
+      balancer.balanceQueues(usable, lineage::hasInputs, services.loop.nanoTime());
+      if (recomputations != null) {
+        recomputations.balanceQueues(usable, services.loop.nanoTime());
+      }
       reconcile();
     }
   }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,24 @@ final class SlotQueue {
     return storingTasks.size() > 2 * threadCount;
   }
 
+  int countPendingTasks() {
+    return storingTasks.size() + entries.size();
+  }
+
+  /** Returns the tasks that recompute no input, in the order in which they will probably end. */
+  List<TaskKey> listOwnTasks() {
+    return Stream.concat(
+            storingTasks.stream(),
+            entries.stream()
+                .filter(entry -> !entry.task.recomputesInputs())
+                .map(entry -> entry.task.key()))
+        .toList();
+  }
+
+  boolean hasStartedOwnTasks() {
+    return entries.stream().allMatch(entry -> entry.isStarted || entry.task.recomputesInputs());
+  }
+
   boolean hasTask(TaskKey key) {
     return storingTasks.contains(key) || keys.contains(key);
   }
@@ -98,7 +117,7 @@ final class SlotQueue {
 
   void addTask(PlannedTask task, long nowNanos) {
     adoptTask(task, nowNanos);
-    orders.addAddedTasks(task.key().toReference().toBuilder().setInputBytes(task.pieceBytes()));
+    orders.addAddedTasks(task.toOrder());
     requestUpdate();
   }
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves queued splits that only a few workers can read, before any of those is idle. By then a slow
- * worker would have started the splits that a fast one could take, and kept the others.
+ * worker would have started the splits that a fast one could take, and kept the others. Any gain
+ * above one split's time suffices, so that a reader passes its own splits on to its other neighbor.
  */
 final class SplitBalancer {
   /** The estimated work of one queue. */
@@ -51,8 +52,7 @@ final class SplitBalancer {
         backlogs.put(queue.slot, measureBacklog(queue, estimator, minGainNanos, nowNanos)));
     for (Backlog victim : backlogs.values()) {
       Move move = findMove(victim, estimator, backlogs);
-      while (move != null
-          && victim.estimateEndNanos() > LoadBalancer.MOVE_FACTOR * move.endNanos + minGainNanos) {
+      while (move != null && victim.estimateEndNanos() > move.endNanos + minGainNanos) {
         victim.queue.cancelTask(move.task.key(), nowNanos);
         move.thief.queue.addTask(move.task, nowNanos);
         victim.threadNanos -= estimator.applyAsDouble(move.task);

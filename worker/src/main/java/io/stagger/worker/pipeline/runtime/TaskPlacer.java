@@ -31,6 +31,7 @@ final class TaskPlacer {
 
   private final int phaseTaskCount;
   private final double meanThreadLoad;
+  private final double maxHolderThreadLoad;
 
   /** Prepares for {@code newTaskCount} tasks of {@code phase} on {@code queues}, in slot order. */
   TaskPlacer(
@@ -49,7 +50,10 @@ final class TaskPlacer {
           (int) queue.entries.stream().filter(entry -> entry.task.key().phase() <= phase).count();
       totalLoad += loads[queue.slot];
     }
-    meanThreadLoad = (double) totalLoad / Math.max(1, firstThreads[queues.size()]);
+    double threadCount = (double) Math.max(1, firstThreads[queues.size()]);
+    meanThreadLoad = totalLoad / threadCount;
+    // A holder that returns late in a phase gets its tasks back, or it would send all their inputs.
+    maxHolderThreadLoad = MAX_HOLDER_LOAD * Math.max(totalLoad, phaseTaskCount) / threadCount;
   }
 
   /**
@@ -96,7 +100,7 @@ final class TaskPlacer {
 
   private boolean hasRoom(SlotQueue queue, PlannedTask task) {
     double maxThreadLoad =
-        meanThreadLoad * (queue.slot == task.holderSlot() ? MAX_HOLDER_LOAD : MAX_RELATIVE_LOAD);
+        queue.slot == task.holderSlot() ? maxHolderThreadLoad : MAX_RELATIVE_LOAD * meanThreadLoad;
     return loads[queue.slot] + 1 <= Math.max(queue.threadCount, maxThreadLoad * queue.threadCount);
   }
 

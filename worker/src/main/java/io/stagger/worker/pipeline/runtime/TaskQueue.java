@@ -13,10 +13,14 @@ import io.stagger.worker.pipeline.spill.OutputStore;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.Topology;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A task goes from <em>queued</em> to <em>loading</em> when its batch is requested, to
  * <em>running</em> when the batch is complete and a thread is free, and to <em>storing</em> if it
  * has blocks. It is queued again if one of its local inputs is lost.
+ *
+ * <p>An order may name producers to repeat first. Those are <em>auxiliary</em> tasks, which exist
+ * only while an ordered task names them. The scheduler never hears of them.
  */
 final class TaskQueue {
   /** With less, the messages of an all-to-all fetch would cost more than its bytes. */
@@ -59,10 +66,20 @@ final class TaskQueue {
     List<InputRange> ranges = List.of();
     @Nullable Load load;
     @Nullable TaskRun run;
+    boolean isAuxiliary;
 
-    Entry(TaskRef task) {
+    /** It is not loaded while one of these is an auxiliary task. */
+    List<TaskKey> producers;
+
+    Entry(TaskRef task, List<TaskRef> repeatedTasks, boolean isAuxiliary) {
       key = TaskKey.of(task);
       inputBytes = task.getInputBytes();
+      this.isAuxiliary = isAuxiliary;
+      producers =
+          repeatedTasks.stream()
+              .map(TaskKey::of)
+              .filter(other -> other.phase() < key.phase())
+              .toList();
     }
   }
 
@@ -83,6 +100,9 @@ final class TaskQueue {
   private final Map<TaskRun, Long> runs = new LinkedHashMap<>();
 
   private final Map<TaskKey, TaskReport> reports = new LinkedHashMap<>();
+
+  /** The auxiliary tasks whose outputs are in the store. */
+  private final Set<TaskKey> recomputedTasks = new HashSet<>();
 
   TaskQueue(
       Topology topology,
@@ -131,18 +151,58 @@ final class TaskQueue {
       Entry entry = entriesByKey.get(TaskKey.of(task));
       if (entry != null && entry.state != State.STORING) {
         entriesByKey.remove(entry.key);
-        if (entry.run != null) {
-          entry.run.cancel();
-        }
-        releaseLoad(entry);
+        cancelEntry(entry);
       }
     }
-    orders
-        .getAddedTasksList()
-        .forEach(task -> entriesByKey.putIfAbsent(TaskKey.of(task), new Entry(task)));
+    orders.getAddedTasksList().forEach(task -> addEntries(task, entriesByKey));
     entries.clear();
     entries.addAll(entriesByKey.values());
     entries.sort(Comparator.comparingInt(entry -> entry.key.phase()));
+    Set<TaskKey> namedTasks = new HashSet<>();
+    entries.stream()
+        .filter(entry -> !entry.isAuxiliary)
+        .forEach(entry -> namedTasks.addAll(entry.producers));
+    cancelEntries(entry -> entry.isAuxiliary && !namedTasks.contains(entry.key));
+  }
+
+  /** A new scheduler would not know which inputs these tasks wait for. */
+  void cancelRecomputations() {
+    cancelEntries(
+        entry -> entry.isAuxiliary || (!entry.producers.isEmpty() && entry.state != State.STORING));
+  }
+
+  private void addEntries(TaskRef task, Map<TaskKey, Entry> entriesByKey) {
+    List<TaskRef> producers = task.getProducersList();
+    Entry entry =
+        entriesByKey.computeIfAbsent(
+            TaskKey.of(task), _ -> new Entry(task, producers, /* isAuxiliary= */ false));
+    if (entry.isAuxiliary) {
+      cancelEntry(entry);
+      entriesByKey.put(entry.key, new Entry(task, producers, /* isAuxiliary= */ false));
+    }
+    for (TaskRef producer : producers) {
+      if (!recomputedTasks.contains(TaskKey.of(producer))) {
+        entriesByKey.computeIfAbsent(
+            TaskKey.of(producer), _ -> new Entry(producer, producers, /* isAuxiliary= */ true));
+      }
+    }
+  }
+
+  private void cancelEntries(Predicate<Entry> isCancelled) {
+    entries.stream().filter(isCancelled).forEach(this::cancelEntry);
+    entries.removeIf(isCancelled);
+    for (Load load : loads) {
+      if (load.entries.size() < load.taskCount) {
+        load.batch.retainRanges(load.entries.stream().flatMap(entry -> entry.ranges.stream()));
+      }
+    }
+  }
+
+  private void cancelEntry(Entry entry) {
+    if (entry.run != null) {
+      entry.run.cancel();
+    }
+    releaseLoad(entry);
   }
 
   void cancelRuns() {
@@ -164,7 +224,7 @@ final class TaskQueue {
       if (load.batch.isComplete()) {
         for (Entry entry : List.copyOf(load.entries)) {
           if (entry.state == State.LOADING) {
-            if (!canStartRun(entry.inputBytes)) {
+            if (!canStartRun(entry)) {
               return;
             }
             if (load.entries.size() == load.taskCount && entry.equals(load.entries.getFirst())) {
@@ -177,11 +237,11 @@ final class TaskQueue {
     }
   }
 
-  private boolean canStartRun(long inputBytes) {
+  private boolean canStartRun(Entry entry) {
     long runningBytes = runs.values().stream().mapToLong(Long::longValue).sum();
     return runs.size() < executor.getThreadCount()
-        && !blockWriter.isFull()
-        && (runs.isEmpty() || runningBytes + inputBytes <= maxRunningBytes);
+        && (entry.isAuxiliary || !blockWriter.isFull())
+        && (runs.isEmpty() || runningBytes + entry.inputBytes <= maxRunningBytes);
   }
 
   /**
@@ -189,7 +249,7 @@ final class TaskQueue {
    * Each further level of recovery can therefore exceed the memory limit once more.
    */
   private boolean tryStartLoad() {
-    List<Entry> queued = entries.stream().filter(entry -> entry.state == State.QUEUED).toList();
+    List<Entry> queued = listLoadableEntries();
     if (queued.isEmpty() || queued.getFirst().key.phase() >= chain.getStepCount()) {
       return false;
     }
@@ -204,8 +264,7 @@ final class TaskQueue {
     long byteCount = selected.stream().mapToLong(entry -> entry.inputBytes).sum();
     // A running task's input counts against the task's own memory.
     if (waitingLoadCount > 1
-        || (byteCount > freeBytes
-            && (waitingLoadCount > 0 || !canStartRun(selected.getFirst().inputBytes)))) {
+        || (byteCount > freeBytes && (waitingLoadCount > 0 || !canStartRun(selected.getFirst())))) {
       return false;
     }
     List<InputRange> ranges = new ArrayList<>();
@@ -220,8 +279,23 @@ final class TaskQueue {
       entry.load = load;
     }
     loads.add(earlierLoads.size(), load);
+    recomputedTasks.forEach(load.batch::markLocal);
     fetcher.addBatch(load.batch);
     return true;
+  }
+
+  private List<Entry> listLoadableEntries() {
+    Set<TaskKey> auxiliaryTasks = new HashSet<>();
+    List<Entry> loadable = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (entry.state == State.QUEUED && Collections.disjoint(auxiliaryTasks, entry.producers)) {
+        loadable.add(entry);
+      }
+      if (entry.isAuxiliary) {
+        auxiliaryTasks.add(entry.key);
+      }
+    }
+    return loadable;
   }
 
   private List<Entry> selectBatch(List<Entry> queued) {
@@ -242,7 +316,13 @@ final class TaskQueue {
 
   private void startRun(Entry entry, InputBatch batch) {
     TaskRun run =
-        new TaskRun(entry.key, entry.ranges, batch, store, entry.inputBytes > maxRunningBytes);
+        new TaskRun(
+            entry.key,
+            entry.ranges,
+            batch,
+            store,
+            entry.inputBytes > maxRunningBytes,
+            entry.isAuxiliary);
     entry.state = State.RUNNING;
     entry.run = run;
     runs.put(run, entry.inputBytes);
@@ -267,11 +347,17 @@ final class TaskQueue {
       case TaskRun.Cancelled _ -> {}
       case TaskRun.InputLost lost -> {
         entry.state = State.QUEUED;
+        recomputedTasks.remove(lost.producer());
         fetcher.reportLoss(
             LostOutputs.newBuilder()
                 .setSlot(topology.getLocalWorker())
                 .addTasks(lost.producer().toReference())
                 .build());
+      }
+      case TaskRun.SpillFailed _ when entry.isAuxiliary -> entries.remove(entry);
+      case TaskRun.Finished _ when entry.isAuxiliary -> {
+        entries.remove(entry);
+        recomputedTasks.add(entry.key);
       }
       case TaskRun.SpillFailed failed -> {
         entries.remove(entry);
@@ -290,6 +376,7 @@ final class TaskQueue {
         PipelineMessage.newBuilder().setStoring(entry.key.toReference()).setTaskTimes(entry.times));
     blockWriter.writeBlocks(
         blocks,
+        /* avoidsHome= */ !entry.producers.isEmpty(),
         (List<ManifestEntry> written) -> {
           reportTask(entry, report.toBuilder().addAllBlocks(written).build());
           advanceTasks();

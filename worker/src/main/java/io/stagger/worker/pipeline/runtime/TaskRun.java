@@ -43,18 +43,24 @@ final class TaskRun implements TaskContext {
   private final InputBatch batch;
   private final OutputStore store;
   private final boolean isOversized;
+  private final boolean isAuxiliary;
   private final OutputWriter writer;
   private final List<List<Piece>> inputs = new ArrayList<>();
   private final List<Block> blocks = new ArrayList<>();
   private volatile boolean isCancelled;
 
-  /** A task that {@code isOversized} runs alone, and also gets the memory of the stored pieces. */
+  /**
+   * A task that {@code isOversized} runs alone, and also gets the memory of the stored pieces. One
+   * that {@code isAuxiliary} only saves time, so it fails if it might fill the disk.
+   */
   TaskRun(
       TaskKey key,
       List<InputRange> ranges,
       InputBatch batch,
       OutputStore store,
-      boolean isOversized) {
+      boolean isOversized,
+      boolean isAuxiliary) {
+    this.isAuxiliary = isAuxiliary;
     this.isOversized = isOversized;
     this.key = key;
     this.ranges = ranges;
@@ -75,6 +81,9 @@ final class TaskRun implements TaskContext {
   Outcome runBody(Function<TaskContext, byte[]> body) {
     try (writer) {
       checkCancelled();
+      if (isAuxiliary && !store.hasSpareSpace()) {
+        return new SpillFailed("no space for the output of a repeated producer");
+      }
       if (isOversized) {
         store.revokeMemory();
       }

@@ -301,7 +301,7 @@ class PipelineRuntimeTest {
   }
 
   /** The last slot stays, so that one worker always has the setup. */
-  private static void injectFault(StageHarness harness, SplittableRandom random) {
+  static void injectFault(StageHarness harness, SplittableRandom random) {
     int slotCount = harness.getPlacement().getSlotCount();
     int slot = random.nextInt(slotCount - 1);
     var process = harness.getProcess(slot);

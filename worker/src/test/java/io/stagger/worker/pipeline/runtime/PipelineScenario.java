@@ -18,9 +18,12 @@ import io.stagger.worker.pipeline.proto.PartitionSlots;
 import io.stagger.worker.pipeline.spill.OutputStore;
 import io.stagger.worker.runtime.RuntimeStage;
 import io.stagger.worker.stage.Placement;
+import io.stagger.worker.stage.StageBlocks;
 import io.stagger.worker.stage.StageContext;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,12 +33,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
-/** Runs a chain of {@link HashPhase} on simulated workers, and records each run of a task. */
+/** Runs a chain of phases on simulated workers, and records each run of a task. */
 final class PipelineScenario implements AutoCloseable {
   static final Duration TASK_DURATION = Duration.ofMillis(100);
 
@@ -50,16 +55,26 @@ final class PipelineScenario implements AutoCloseable {
 
   IntFunction<OutputStore> storeFactory;
   long bufferBytes = 1 << 20;
-  private final HashPhase firstPhase;
+  IntUnaryOperator preferredReader = task -> readers.apply(task).nextSetBit(0);
+
+  /** A worker sends one copy of a block at a time, for this duration times its link's slowdown. */
+  Duration blockSendDuration = Duration.ZERO;
+
+  final Map<Integer, Integer> linkSlowdowns = new HashMap<>();
+  private final Phase firstPhase;
   private final List<OutputStore> stores = new ArrayList<>();
   private long startNanos;
 
   PipelineScenario(long seed, int workerCount, int threadCount, int phaseCount, int taskCount) {
+    this(seed, workerCount, threadCount, new HashPhase(0, phaseCount, taskCount, seed));
+  }
+
+  PipelineScenario(long seed, int workerCount, int threadCount, Phase firstPhase) {
     harness = new StageHarness(seed, workerCount, threadCount, 1);
     harness.useGrid(32);
     harness.setTaskDuration(
         name -> name.startsWith("phase") ? TASK_DURATION : Duration.ofNanos(100_000));
-    firstPhase = new HashPhase(0, phaseCount, taskCount, seed);
+    this.firstPhase = firstPhase;
     storeFactory = _ -> new OutputStore(Path.of("unused"), Long.MAX_VALUE);
   }
 
@@ -90,7 +105,15 @@ final class PipelineScenario implements AutoCloseable {
                 .map(entry -> harness.readBlock(entry.getBlock()).asByteBuffer()))
         .containsExactlyElementsOf(
             local.listBlocks(HashPhase.ROLE).stream().map(MemorySegment::asByteBuffer).toList());
+    return getAge();
+  }
+
+  Duration getAge() {
     return Duration.ofNanos(harness.getSimulator().nanoTime() - startNanos);
+  }
+
+  static int parsePhaseIndex(String name) {
+    return Integer.parseInt(name.substring("phase ".length()));
   }
 
   @Override
@@ -102,6 +125,7 @@ final class PipelineScenario implements AutoCloseable {
 
   private final class HashStage extends RuntimeStage implements PipelineHost {
     private final PipelineNode node;
+    private long sendEndNanos;
 
     HashStage(StageContext context) {
       super(context);
@@ -116,11 +140,35 @@ final class PipelineScenario implements AutoCloseable {
                   messenger,
                   detector,
                   executor,
-                  context.getBlocks(),
+                  delayWrites(context),
                   context),
               this,
               store,
               bufferBytes);
+    }
+
+    private StageBlocks delayWrites(StageContext context) {
+      StageBlocks blocks = context.getBlocks();
+      InvocationHandler handler =
+          (_, method, arguments) -> {
+            if (!method.getName().equals("write") || blockSendDuration.isZero()) {
+              return method.invoke(blocks, arguments);
+            }
+            int self = context.getWorkerIndex();
+            int copyCount =
+                IntStream.of((int[]) arguments[2]).anyMatch(slot -> slot == self) ? 1 : 2;
+            long nowNanos = context.getEventLoop().nanoTime();
+            sendEndNanos =
+                Math.max(sendEndNanos, nowNanos)
+                    + blockSendDuration.toNanos() * copyCount * linkSlowdowns.getOrDefault(self, 1);
+            Runnable write = new FutureTask<>(() -> method.invoke(blocks, arguments));
+            return context
+                .getEventLoop()
+                .schedule(Duration.ofNanos(sendEndNanos - nowNanos), write);
+          };
+      return (StageBlocks)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(), new Class<?>[] {StageBlocks.class}, handler);
     }
 
     @Override
@@ -140,13 +188,13 @@ final class PipelineScenario implements AutoCloseable {
     public Optional<Source> findSource(Phase phase, int task) {
       return readers == null || !phase.equals(firstPhase)
           ? Optional.empty()
-          : Optional.of(new Source(readers.apply(task).nextSetBit(0), readers.apply(task), 1));
+          : Optional.of(new Source(preferredReader.applyAsInt(task), readers.apply(task), 1));
     }
 
     @Override
     public void prepareTask(
         Phase phase, int task, Consumer<Function<TaskContext, byte[]>> onPrepared) {
-      runs.add(new Run(((HashPhase) phase).index(), task, topology.getLocalWorker()));
+      runs.add(new Run(parsePhaseIndex(phase.getName()), task, topology.getLocalWorker()));
       onPrepared.accept(run -> phase.runTask(task, run));
     }
 
@@ -162,7 +210,7 @@ final class PipelineScenario implements AutoCloseable {
 
     @Override
     public PartitionSlots planPartitions(Phase phase, long[] weights, int[] inputSlots) {
-      UnitSlots slots = context.planUnits(weights, 0);
+      UnitSlots slots = context.planUnits(weights, inputSlots, 0);
       return PartitionSlots.newBuilder()
           .addAllHomes(IntStream.of(slots.homes()).boxed().toList())
           .addAllStandbys(IntStream.of(slots.standbys()).boxed().toList())
