@@ -12,11 +12,14 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /** Connects simulated processes, with delay, reordering, loss, duplication and one-way cuts. */
 public final class SimulatedNetwork {
   private record Address(String host, int port) {}
+
+  private record Connection(Peer source, Peer target, Service service) {}
 
   private record Link(String sourceHost, String targetHost) {}
 
@@ -26,7 +29,9 @@ public final class SimulatedNetwork {
   private final Map<Peer, Endpoint> outboundOnlyEndpoints = new HashMap<>();
   private final Set<String> pinnedHosts = new HashSet<>();
   private final Set<Link> cutLinks = new HashSet<>();
-  private final Map<String, Long> sendNanosByHost = new HashMap<>();
+  private final Map<String, SharedLink> uplinksByHost = new HashMap<>();
+  private final Map<String, SharedLink> downlinksByHost = new HashMap<>();
+  private final Map<Peer, Long> receivedByteCounts = new HashMap<>();
   private long minDelayNanos = 50_000;
   private long maxDelayNanos = 500_000;
   private long sendNanosPerByte;
@@ -87,9 +92,10 @@ public final class SimulatedNetwork {
     sendNanosPerByte = nanos;
   }
 
-  /** Like {@link #setSendNanosPerByte(long)}, for the processes of one host. */
-  public void setSendNanosPerByte(String host, long nanos) {
-    sendNanosByHost.put(host, nanos);
+  /** Limits what {@code host} sends to other hosts, and what it receives. 0 removes the limit. */
+  public void setLinkNanosPerByte(String host, long nanos) {
+    uplinksByHost.computeIfAbsent(host, _ -> new SharedLink(simulator)).setNanosPerByte(nanos);
+    downlinksByHost.computeIfAbsent(host, _ -> new SharedLink(simulator)).setNanosPerByte(nanos);
   }
 
   public void setLossProbability(double probability) {
@@ -132,6 +138,11 @@ public final class SimulatedNetwork {
     }
 
     @Override
+    public long getReceivedByteCount() {
+      return receivedByteCounts.getOrDefault(peer, 0L);
+    }
+
+    @Override
     public void setReceiver(Service service, Receiver receiver) {
       receivers.put(service, receiver);
     }
@@ -148,9 +159,10 @@ public final class SimulatedNetwork {
       targets.add(target);
       // The copy is made on arrival, so a sender that reuses its buffer too early is caught.
       ByteBuffer view = payload.slice();
-      Runnable arrival = () -> deliver(target, service, header, view);
-      long byteNanos = sendNanosByHost.getOrDefault(peer.host(), sendNanosPerByte);
-      sendEndNanos = Math.max(sendEndNanos, simulator.nanoTime()) + byteNanos * view.remaining();
+      Runnable arrival =
+          routeOverLinks(target, service, byteCount, () -> deliver(target, service, header, view));
+      sendEndNanos =
+          Math.max(sendEndNanos, simulator.nanoTime()) + sendNanosPerByte * view.remaining();
       long queueNanos = sendEndNanos - simulator.nanoTime();
       if (random.nextDouble() >= lossProbability) {
         simulator.scheduleNanos(
@@ -159,6 +171,30 @@ public final class SimulatedNetwork {
       if (random.nextDouble() < duplicationProbability) {
         simulator.scheduleNanos(random.nextLong(minDelayNanos, 200 * maxDelayNanos + 1), arrival);
       }
+    }
+
+    /**
+     * Returns an action that runs {@code delivery} once the message has passed the limited links.
+     */
+    private Runnable routeOverLinks(
+        Peer target, Service service, long byteCount, Runnable delivery) {
+      boolean isLocal = peer.host().equals(target.host());
+      SharedLink uplink = isLocal ? null : uplinksByHost.get(peer.host());
+      SharedLink downlink = isLocal ? null : downlinksByHost.get(target.host());
+      var connection = new Connection(peer, target, service);
+      LongConsumer onReceived = count -> receivedByteCounts.merge(target, count, Long::sum);
+      Runnable download =
+          () -> {
+            if (downlink == null) {
+              onReceived.accept(byteCount);
+              delivery.run();
+            } else {
+              downlink.addTransfer(connection, byteCount, onReceived, delivery);
+            }
+          };
+      return uplink == null
+          ? download
+          : () -> uplink.addTransfer(connection, byteCount, _ -> {}, download);
     }
 
     @Override

@@ -36,6 +36,9 @@ public interface Network {
 
   Peer getLocalPeer();
 
+  /** Returns the bytes that have arrived so far, including those of incomplete messages. */
+  long getReceivedByteCount();
+
   void setReceiver(Service service, Receiver receiver);
 
   /**

@@ -1,6 +1,7 @@
 package io.stagger.coordinator.core;
 
 import io.stagger.coordinator.core.cuts.CutDetector;
+import io.stagger.coordinator.core.health.DegradedWorkerPolicy;
 import io.stagger.coordinator.core.membership.AddressProbe;
 import io.stagger.coordinator.core.membership.DirectiveSender;
 import io.stagger.coordinator.core.membership.FailureDomainProbe;
@@ -50,6 +51,7 @@ public final class Leader {
   private final WorkerSessions sessions;
   private final WorkerDepartures departures;
   private final WorkerExpiry expiry;
+  private final DegradedWorkerPolicy degradedWorkers;
   private final AddressProbe addressProbe;
   private final CutDetector cuts;
   private final RollbackDetector rollbacks;
@@ -78,6 +80,7 @@ public final class Leader {
     sessions = new WorkerSessions(term, settings.failureTimeout());
     departures = new WorkerDepartures(term, sessions);
     expiry = new WorkerExpiry(term, sessions);
+    degradedWorkers = new DegradedWorkerPolicy(term);
     addressProbe = new AddressProbe(term, sessions, () -> stopped);
     cuts = new CutDetector(term, sessions, random);
     directives = new DirectiveSender(term, sessions);
@@ -180,6 +183,7 @@ public final class Leader {
       case LINK_PROBE_RESULT -> cuts.recordProbeResult(message.getLinkProbeResult());
       case DIRECTORY_REPORT -> outputDeleter.recordReport(sender, message.getDirectoryReport());
       case RESOLVED_PATH -> linkChecker.recordAnswer(sender, message.getResolvedPath());
+      case LINK_TEST_RESULT -> degradedWorkers.recordTestResult(message.getLinkTestResult());
       case IS_BUSY -> sessions.recordBusySignal(sender.incarnation());
       case LEADERLESS_WORKER_COUNT -> {}
       case BODY_NOT_SET -> LOG.warn("ignoring an unknown control message from {}", sender);
@@ -211,6 +215,7 @@ public final class Leader {
     Heartbeat previous = sessions.getLastHeartbeat(sender.incarnation());
     if (sessions.recordHeartbeat(sender.incarnation(), heartbeat)) {
       monitor.recordReports(sender.incarnation(), heartbeat);
+      degradedWorkers.recordReport(sender.incarnation(), heartbeat.getWaitReport());
       if (heartbeat.hasPreviousHalt()) {
         admission
             .getOutOfMemoryPolicy()
@@ -312,6 +317,7 @@ public final class Leader {
     if (!stopped) {
       RollbackDetector.proposeDeclaredRestores(term);
       sessions.onTick();
+      degradedWorkers.onTick();
       departures.onTick();
       expiry.onTick();
       cuts.onTick();

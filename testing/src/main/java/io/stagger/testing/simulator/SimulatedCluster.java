@@ -18,6 +18,7 @@ import io.stagger.transport.proto.HaltReport;
 import io.stagger.transport.proto.MountTable;
 import io.stagger.transport.runtime.TaskPool;
 import io.stagger.worker.StageFactory;
+import io.stagger.worker.health.WaitMeter;
 import io.stagger.worker.node.CpuClock;
 import io.stagger.worker.node.ObservedHistory;
 import io.stagger.worker.node.WorkerEnvironment;
@@ -362,8 +363,10 @@ final class SimulatedCluster {
     }
 
     @Override
-    void startNode(Network endpoint) {
+    void startNode(Network transport) {
       SimulatedProcess loop = getProcess();
+      var waitMeter = new WaitMeter(loop, CpuClock.NONE::getThreadNanos, transport);
+      Network endpoint = waitMeter.getNetwork();
       WorkerEnvironment environment =
           new WorkerEnvironment(
               loop,
@@ -397,6 +400,7 @@ final class SimulatedCluster {
                   dataDirectory,
                   isEphemeral),
               new ObservedHistory(disk, loop.createTaskPool(1)),
+              waitMeter,
               stageFactory,
               _ -> loop.kill());
       node.setPreviousHalt(haltReport);

@@ -130,6 +130,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   @SuppressWarnings("ByteBufferBackingArray") // FrameReader allocates an array for each header.
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+    inbox.recordRead(input.readableBytes());
     while (reader.readFrame(input) instanceof FrameReader.Frame(var header, var payload)) {
       inbox.addEvent(
           header.remaining() + payload.remaining(),

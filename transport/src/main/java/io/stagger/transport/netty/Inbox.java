@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Passes the events of sockets from the I/O threads to the event loop, in order and in batches. A
@@ -17,6 +18,7 @@ final class Inbox {
   private static final int EVENT_BYTES = 256;
 
   private final NettyEventLoop eventLoop;
+  private final LongAdder receivedByteCount = new LongAdder();
 
   // The monitor guards these fields.
   private List<Runnable> events = new ArrayList<>();
@@ -26,6 +28,14 @@ final class Inbox {
 
   Inbox(NettyEventLoop eventLoop) {
     this.eventLoop = eventLoop;
+  }
+
+  void recordRead(int readByteCount) {
+    receivedByteCount.add(readByteCount);
+  }
+
+  long getReceivedByteCount() {
+    return receivedByteCount.sum();
   }
 
   /** Runs {@code event}, which retains {@code retainedBytes}, on the event loop. */

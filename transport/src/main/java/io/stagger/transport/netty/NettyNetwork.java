@@ -132,6 +132,11 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public long getReceivedByteCount() {
+    return inbox.getReceivedByteCount();
+  }
+
+  @Override
   public void setReceiver(Service service, Receiver receiver) {
     receivers.put(service, receiver);
   }

@@ -35,6 +35,7 @@ import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.proto.WorkerMessage;
 import io.stagger.transport.runtime.Cancellable;
 import io.stagger.worker.export.StaleOutputs;
+import io.stagger.worker.health.WaitMeter;
 import io.stagger.worker.stage.LastCommit;
 import io.stagger.worker.stage.Stage;
 import io.stagger.worker.stage.StageContext;
@@ -66,6 +67,7 @@ public final class WorkerNode {
   private final WorkerSettings settings;
   private final Consumer<Throwable> onFatalError;
   private final ObservedHistory history;
+  private final WaitMeter waitMeter;
   private final LeaderConnection leader;
   private final BlockMaintenance maintenance;
   private final SurplusCopyDeleter surplusCopies;
@@ -85,6 +87,7 @@ public final class WorkerNode {
   /**
    * Creates a worker, which does nothing until {@link #start}.
    *
+   * @param waitMeter provides the network of {@code environment}
    * @param onFatalError must end the process: its disk is unusable, another process has replaced
    *     it, or the metadata was rolled back
    */
@@ -92,11 +95,13 @@ public final class WorkerNode {
       WorkerEnvironment environment,
       WorkerSettings settings,
       ObservedHistory history,
+      WaitMeter waitMeter,
       Function<StageContext, Stage> stageFactory,
       Consumer<Throwable> onFatalError) {
     this.environment = environment;
     this.settings = settings;
     this.history = history;
+    this.waitMeter = waitMeter;
     this.onFatalError = onFatalError;
     leader = new LeaderConnection(environment, settings.coordinators());
     maintenance = new BlockMaintenance(environment.loop(), environment.store(), leader);
@@ -180,6 +185,7 @@ public final class WorkerNode {
             .setIsStopping(onStopPermit != null)
             .setFreeDiskBytes(environment.store().getFreeBytes())
             .setFirstCollectableScope(history.getFirstCollectableScope())
+            .setWaitReport(waitMeter.takeReport())
             .addAllAttempts(attempts.takeReports())
             .addAllUnreadableBlocks(environment.store().listUnreadableBlocks())
             .addAllDisputedBlocks(environment.store().takeDisputedBlocks())
@@ -220,6 +226,11 @@ public final class WorkerNode {
                 message.getDirectoryDeletion(), history.getOutputLocations().listLocations());
         case PATH_RESOLUTION -> resolvePath(message.getPathResolution());
         case LINK_PROBE -> probeLink(message.getLinkProbe());
+        case LINK_TEST ->
+            waitMeter.runLinkTest(
+                message.getLinkTest(),
+                result ->
+                    leader.send(WorkerMessage.newBuilder().setLinkTestResult(result).build()));
         case STOP_PERMIT -> Optional.ofNullable(onStopPermit).ifPresent(Runnable::run);
         case VERIFICATION_REQUEST ->
             surplusCopies.verifyCopy(sender, message.getVerificationRequest());
@@ -395,6 +406,7 @@ public final class WorkerNode {
   }
 
   private void applyAssignment(StageAssignment assignment) {
+    waitMeter.setWorkers(assignment.getMembersList());
     history
         .getKnownHosts()
         .recordMembers(assignment.getMembersList(), environment.network().getLocalPeer().host());

@@ -5,12 +5,14 @@ import io.stagger.storage.disk.DiskProbe;
 import io.stagger.storage.disk.DiskWatchdog;
 import io.stagger.storage.disk.FileDisk;
 import io.stagger.storage.replication.ReplicatedBlockStore;
+import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import io.stagger.transport.netty.NettyEventLoop;
 import io.stagger.transport.netty.NettyNetwork;
 import io.stagger.transport.runtime.TaskPool;
 import io.stagger.transport.security.ClusterCredentials;
 import io.stagger.worker.StageFactory;
+import io.stagger.worker.health.WaitMeter;
 import io.stagger.worker.input.MountScanner;
 import io.stagger.worker.node.ObservedHistory;
 import io.stagger.worker.node.WorkerEnvironment;
@@ -141,15 +143,18 @@ public final class WorkerServer implements AutoCloseable {
     }
   }
 
-  private void startNode(WorkerConfig config, NettyNetwork network, ProcessHooks hooks) {
+  private void startNode(WorkerConfig config, NettyNetwork transport, ProcessHooks hooks) {
     NettyEventLoop eventLoop = threads.eventLoop();
+    var cpuClock = new SystemCpuClock();
+    var waitMeter = new WaitMeter(eventLoop, cpuClock::getThreadNanos, transport);
+    Network network = waitMeter.getNetwork();
     var random = new SplittableRandom(network.getLocalPeer().incarnation());
     var store =
         new ReplicatedBlockStore(eventLoop, threads.diskPool(), network, disk, random.split());
     var environment =
         new WorkerEnvironment(
             eventLoop,
-            new SystemCpuClock(),
+            cpuClock,
             threads.computePool(),
             threads.blockingPool(),
             network,
@@ -177,6 +182,7 @@ public final class WorkerServer implements AutoCloseable {
             environment,
             settings,
             new ObservedHistory(disk, threads.diskPool()),
+            waitMeter,
             context -> {
               hooks.onAssignment().run();
               return StageFactory.createStage(context, config.dataDirectory());
