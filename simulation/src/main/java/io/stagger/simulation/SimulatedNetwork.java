@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
   private final Map<Peer, Endpoint> outboundOnlyEndpoints = new HashMap<>();
   private final Set<String> pinnedHosts = new HashSet<>();
   private final Set<Link> cutLinks = new HashSet<>();
+  private final Map<String, Long> sendNanosByHost = new HashMap<>();
   private final Map<String, SharedLink> uplinksByHost = new HashMap<>();
   private final Map<String, SharedLink> downlinksByHost = new HashMap<>();
   private final Map<Peer, Long> receivedByteCounts = new HashMap<>();
@@ -90,6 +91,11 @@ public final class SimulatedNetwork {
   /** Makes each process send its payloads one after another, so that later messages wait. */
   public void setSendNanosPerByte(long nanos) {
     sendNanosPerByte = nanos;
+  }
+
+  /** Like {@link #setSendNanosPerByte(long)}, for the processes of one host. */
+  public void setSendNanosPerByte(String host, long nanos) {
+    sendNanosByHost.put(host, nanos);
   }
 
   /** Limits what {@code host} sends to other hosts, and what it receives. 0 removes the limit. */
@@ -161,8 +167,8 @@ public final class SimulatedNetwork {
       ByteBuffer view = payload.slice();
       Runnable arrival =
           routeOverLinks(target, service, byteCount, () -> deliver(target, service, header, view));
-      sendEndNanos =
-          Math.max(sendEndNanos, simulator.nanoTime()) + sendNanosPerByte * view.remaining();
+      long byteNanos = sendNanosByHost.getOrDefault(peer.host(), sendNanosPerByte);
+      sendEndNanos = Math.max(sendEndNanos, simulator.nanoTime()) + byteNanos * view.remaining();
       long queueNanos = sendEndNanos - simulator.nanoTime();
       if (random.nextDouble() >= lossProbability) {
         simulator.scheduleNanos(
