@@ -108,3 +108,19 @@ Two thirds of the remaining replay are the int8 kernel on the root's four cores.
 
 On 32 machines of four cores, the pilot took 1.6 s and all of seeding 9 s, with no control run. The root meanwhile encoded its own points on two or three threads, and its replay took 4.7 s.
 A substitute that had finished encoding took 2.8 s for the same replay. The root now prepares no maps in those rounds, which is not timed.
+
+## What keeps the first round above 8 s
+
+Seconds from the job's start at 80d823b8, from the trace of the second night on 32 machines of 4 cores with VNNI. The first night took 23.5 s, because one worker that ran about nine times slower needed 7.5 s for its first four maps of the fourth round.
+
+| Until | Step | Waits for |
+|--:|---|---|
+| 1.0 | Listing | Checksums of the shards' two copies |
+| 4.0 | Reading | A slowed reader. Half of the tasks had ended at 1.6 s. |
+| 4.9 | The first seed | |
+| 7.3 | The pilot | The slowest map until 6.2 s, and then the root |
+| 7.8 | Its seeds | |
+| 12.4 | The main interval | The root's replay, for 3.9 s. The others meanwhile encode their points, which takes 12 core-seconds each and would otherwise delay round 1. |
+| 14.8 | Its seeds | For 1.4 s, a slowed worker whose slices were being encoded |
+
+Without any replay, 9.8 s would remain, and 3 s of encoding would then follow. A further interval halves the root's products, which saves about 2 s, and adds two rounds, which took 1.2 s on 32 machines and take longer on 250. So I built none.

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  * Reads one worker's share of the input as partitions, on all its threads, and chooses their
  * owners.
  */
-final class PartitionProducer {
+final class PartitionProducer implements PartitionRereader.Source {
   static final int PARTITIONS_PER_WORKER = 16;
   private static final long MAX_PARTITION_BYTES = 48 << 20;
 
@@ -149,12 +149,13 @@ final class PartitionProducer {
     startRuns();
   }
 
-  boolean canRead(ImportedPartition partition) {
-    return partition.getRunList().stream().allMatch(range -> listing.canRead(localWorker, range));
+  @Override
+  public boolean canRead(int worker, ImportedPartition partition) {
+    return partition.getRunList().stream().allMatch(range -> listing.canRead(worker, range));
   }
 
-  /** Reads a partition of another worker again, and checks that its block is unchanged. */
-  void rereadPartition(ImportedPartition partition, Consumer<MemorySegment> onContent) {
+  @Override
+  public void rereadPartition(ImportedPartition partition, Consumer<MemorySegment> onContent) {
     openReader(
         partition.getRunList(),
         new ArrayList<>(),

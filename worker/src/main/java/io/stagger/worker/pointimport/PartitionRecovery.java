@@ -6,7 +6,6 @@ import io.stagger.transport.proto.BlockRef;
 import io.stagger.worker.pointimport.proto.ImportedPartition;
 import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.stage.StageBlocks;
-import io.stagger.worker.stage.StageControl;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,17 +23,14 @@ import java.util.function.Consumer;
 final class PartitionRecovery {
   private final Topology topology;
   private final StageBlocks blocks;
-  private final StageControl control;
   private final ReplicationQueue replication;
   private final Map<Integer, List<ImportedPartition>> partitionsByOwner = new TreeMap<>();
   private final Map<BlockId, BlockRef> redirectedBlocks = new HashMap<>();
   private int loadingCount;
 
-  PartitionRecovery(
-      Topology topology, StageBlocks blocks, StageControl control, ReplicationQueue replication) {
+  PartitionRecovery(Topology topology, StageBlocks blocks, ReplicationQueue replication) {
     this.topology = topology;
     this.blocks = blocks;
-    this.control = control;
     this.replication = replication;
   }
 
@@ -55,16 +51,17 @@ final class PartitionRecovery {
     return loadingCount == 0;
   }
 
-  void recoverPartitionsOfLostOwners(PartitionProducer producer) {
+  void recoverPartitionsOfLostOwners(PartitionRereader rereader) {
+    rereader.repeatRequestsToLostReaders();
     for (int owner : List.copyOf(listOwners())) {
       if (!topology.isLive(owner)) {
         Objects.requireNonNull(partitionsByOwner.remove(owner))
-            .forEach(partition -> recoverPartition(partition, producer));
+            .forEach(partition -> recoverPartition(partition, rereader));
       }
     }
   }
 
-  private void recoverPartition(ImportedPartition partition, PartitionProducer producer) {
+  private void recoverPartition(ImportedPartition partition, PartitionRereader rereader) {
     Consumer<BlockContent> onContent =
         content -> {
           loadingCount--;
@@ -74,11 +71,9 @@ final class PartitionRecovery {
     BlockId id = partition.getBlock().getId();
     if (blocks.isLocal(id) || redirectedBlocks.containsKey(id)) {
       blocks.mapBlock(redirectedBlocks.getOrDefault(id, partition.getBlock()), onContent);
-    } else if (producer.canRead(partition)) {
-      producer.rereadPartition(
-          partition, content -> onContent.accept(BlockContent.ofMemory(content)));
     } else {
-      control.restartStage("a lost worker had the only copy of a partition");
+      rereader.requestPartition(
+          partition, content -> onContent.accept(BlockContent.ofMemory(content)));
     }
   }
 }

@@ -58,6 +58,7 @@ public final class PointImportStage extends InputStage {
   private final List<ImportedPartition> readPartitions = new ArrayList<>();
   private final Map<BlockId, Runnable> pausedReadsByBlock = new HashMap<>();
   private @Nullable PartitionProducer producer;
+  private @Nullable PartitionRereader rereader;
   private @Nullable LayoutAssembler assembler;
   private int undeliveredDescriptionCount;
   private boolean isInputExhausted;
@@ -78,7 +79,7 @@ public final class PointImportStage extends InputStage {
             context.getJobCache(),
             context::releaseNativeMemory,
             this::onDurable);
-    recovery = new PartitionRecovery(topology, context.getBlocks(), context, replication);
+    recovery = new PartitionRecovery(topology, context.getBlocks(), replication);
     cachedReports = createReduction(PointImportMessage.Builder::setCached, this::commitLayout);
     durableReports = createReduction(PointImportMessage.Builder::setDurable, this::commitDataset);
   }
@@ -120,6 +121,7 @@ public final class PointImportStage extends InputStage {
             input,
             listing,
             new ProducerListener());
+    rereader = new PartitionRereader(topology, channel, context, producer);
     producer.startRuns();
     messenger.setReceiver(
         Envelope.Channel.CONTROL, PointImportMessage.parser(), this::handleMessage);
@@ -152,6 +154,8 @@ public final class PointImportStage extends InputStage {
       case LAYOUT_COMMITTED -> broadcastLayoutCommit();
       case DRAINED, UNREAD_RUN ->
           Objects.requireNonNull(producer).onNeighborMessage(sender, message);
+      case REREAD_REQUEST, REREAD_REPLY ->
+          Objects.requireNonNull(rereader).handleMessage(sender, message, payload);
       case KIND_NOT_SET -> throw new IllegalStateException("the message has no kind");
     }
   }
@@ -162,7 +166,7 @@ public final class PointImportStage extends InputStage {
     durableReports = createReduction(PointImportMessage.Builder::setDurable, this::commitDataset);
     hasReportedDurability = false;
     replication.replaceLostCopies();
-    recovery.recoverPartitionsOfLostOwners(Objects.requireNonNull(producer));
+    recovery.recoverPartitionsOfLostOwners(Objects.requireNonNull(rereader));
     onLayoutCommitted();
   }
 
