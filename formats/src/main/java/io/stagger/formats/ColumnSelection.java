@@ -13,6 +13,10 @@ public final class ColumnSelection {
 
   private ColumnSelection() {}
 
+  public static boolean isIndexRange(String column) {
+    return INDEX_RANGE.matcher(column).matches();
+  }
+
   /**
    * Returns the 0-based index of each column in {@code selection}, the value of {@code optionName}.
    */

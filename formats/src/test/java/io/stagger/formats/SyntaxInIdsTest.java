@@ -47,6 +47,14 @@ class SyntaxInIdsTest {
   }
 
   @Test
+  void callsOfSeveralNumPyTypesAreNoIds() {
+    String text = repeatRow("@\tnp.int32(7)\n@\tnp.int64(8)\n@\tnp.uint8(9)");
+
+    assertThatThrownBy(() -> readEdges("input", text, Map.of("header", "false")))
+        .hasMessageContaining("plain id");
+  }
+
+  @Test
   void aCallIsNoIdInJsonLines() {
     String text = repeatRow("{\"src\": @, \"dst\": \"np.int64(7)\"}");
 
@@ -128,7 +136,6 @@ class SyntaxInIdsTest {
   }
 
   @Test
-  @ExpectedToFail("a type name that recurs as an id hides the second header")
   void aRowOfTypeNamesIsNoEdgeIfAnIdHasSuchAName() {
     String text = "src,dst\ntext,text\nash,text\nelm,fir\n";
 
@@ -231,7 +238,6 @@ class SyntaxInIdsTest {
   }
 
   @Test
-  @ExpectedToFail("word sources above integer rows are read as comments")
   void anLglFileWithWordSourcesIsRefused() {
     String text = "# ann\n" + repeatRow("@ 5") + "# bob\n1 2\n";
 
@@ -239,7 +245,6 @@ class SyntaxInIdsTest {
   }
 
   @Test
-  @ExpectedToFail("the weight is read as a port")
   void theWeightOfAnAddressIsNoPartOfItsId() {
     String text = repeatRow("10.0.0.@ 10.0.0.2:5 10.0.0.3:1");
 

@@ -23,11 +23,11 @@ public final class IdSample {
   /** What remains of a line's syntax: an open bracket, or a separator such as {@code ->}. */
   private static final Pattern FRAGMENT = Pattern.compile(".*[(\\[{][^()\\[\\]{}]*+|[-=:;|<>]++");
 
-  /**
-   * An id with a value, as in {@code 7:0.5}, but no IPv4 address with a port. Group 1 is the id.
-   */
-  private static final Pattern ID_AND_VALUE =
-      Pattern.compile("(?!\\d++(?:\\.\\d++){3}:\\d++$)([^:]++):[-+\\d.eE]++");
+  /** An id with a value, as in {@code 7:0.5}. Group 1 is the id. */
+  private static final Pattern ID_AND_VALUE = Pattern.compile("([^:]++):[-+\\d.eE]++");
+
+  /** It is an id, except in an adjacency list, where a colon usually precedes a weight. */
+  private static final Pattern ADDRESS_AND_PORT = Pattern.compile("\\d++(?:\\.\\d++){3}:\\d++");
 
   private static final Pattern INTEGRAL_FLOAT = Pattern.compile("-?\\d+\\.0");
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;| \\x02]+");
@@ -53,7 +53,7 @@ public final class IdSample {
       String column = "column " + (columns[idIndex] + 1);
       List<String> floats = fields.stream().filter(INTEGRAL_FLOAT.asMatchPredicate()).toList();
       Set<String> otherIds = Set.copyOf(ids.get(columns.length - 1 - idIndex));
-      List<String> literals = findLiterals(fields, otherIds);
+      List<String> literals = findLiterals(fields, otherIds, options);
       List<String> lists =
           findLists(
               idIndex == 1 ? splitTargets(fields, options) : fields,
@@ -83,9 +83,11 @@ public final class IdSample {
     }
   }
 
-  private static List<String> findLiterals(List<String> fields, Set<String> otherIds) {
+  private static List<String> findLiterals(
+      List<String> fields, Set<String> otherIds, ReadOptions options) {
     Set<String> otherForms = listForms(otherIds);
-    // The values of a column have one constructor, whereas ids such as ls(1) differ in their names.
+    // The values of a column have one constructor or those of NumPy, whereas ids such as ls(1)
+    // differ in their names.
     String commonPrefix =
         fields.stream()
             .filter(NUMERIC_CALL.asMatchPredicate())
@@ -101,9 +103,11 @@ public final class IdSample {
         .filter(field -> {
           Matcher pair = ID_AND_VALUE.matcher(field);
           return LITERAL.matcher(field).matches()
-              || (field.startsWith(commonPrefix) && NUMERIC_CALL.matcher(field).matches())
+              || ((field.startsWith(commonPrefix) || field.startsWith("np."))
+                  && NUMERIC_CALL.matcher(field).matches())
               || FRAGMENT.matcher(field).matches()
               || (pair.matches()
+                  && (options.hasAdjacencyLists() || !ADDRESS_AND_PORT.matcher(field).matches())
                   && otherForms.contains(maskNumbers(pair.group(1)))
                   && !otherForms.contains(maskNumbers(field)));
         })

@@ -61,6 +61,7 @@ public final class RowEdgeReader implements EdgeReader {
         idColumns.length == 2 && (targetList != null || holdsLists(source, columns[1], options));
     mayHaveLists =
         idColumns.length == 2 && head.columns().get(columns[1]).kind() == Column.Kind.EMPTY;
+    source.checkPositions(options);
     source.selectColumns(selection);
   }
 

@@ -45,6 +45,7 @@ final class RowPointDecoder implements RowDecoder {
         columns.length == 0
             ? 0
             : RowDecoder.checkDimensionCount(split, IntStream.of(lengths).asLongStream().sum());
+    source.checkPositions(options);
     source.selectColumns(selection);
   }
 

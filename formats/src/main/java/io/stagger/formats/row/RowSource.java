@@ -3,6 +3,7 @@ package io.stagger.formats.row;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.BadRowException;
 import io.stagger.formats.FileHead;
+import io.stagger.formats.ReadOptions;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -66,6 +67,9 @@ public interface RowSource {
   default boolean mayQuoteNumbers() {
     return false;
   }
+
+  /** Throws if the positions in {@code options} select other columns in some of the first rows. */
+  default void checkPositions(ReadOptions options) {}
 
   /** States the columns that {@link #getValue} may be called for. Call it before the first row. */
   default void selectColumns(List<Integer> columns) {}

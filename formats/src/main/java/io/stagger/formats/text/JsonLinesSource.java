@@ -11,7 +11,10 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.BadRowException;
+import io.stagger.formats.ColumnSelection;
 import io.stagger.formats.FileHead;
+import io.stagger.formats.InputSchema;
+import io.stagger.formats.ReadOptions;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.row.RowSource;
 import io.stagger.formats.row.RowValues;
@@ -147,6 +150,32 @@ final class JsonLinesSource implements RowSource {
   @Override
   public boolean mayQuoteNumbers() {
     return true;
+  }
+
+  /** A first row with enough keys for the positions is as valid a reference as a longer row. */
+  @Override
+  public void checkPositions(ReadOptions options) {
+    InputSchema schema = options.schema();
+    if (schema != null && !schema.head().fileName().equals(head.fileName())) {
+      return;
+    }
+    List<String> firstKeys = List.copyOf(sampleRows.getFirst().keySet());
+    List<String> positions =
+        options.columns().stream().filter(ColumnSelection::isIndexRange).toList();
+    List<Integer> indexes = ColumnSelection.resolveIndexes("--columns", positions, head);
+    if (indexes.stream().allMatch(index -> index < firstKeys.size())) {
+      List<String> selected = indexes.stream().map(names::get).toList();
+      List<String> selectedInFirstRow = indexes.stream().map(firstKeys::get).toList();
+      if (!selected.equals(selectedInFirstRow)) {
+        throw head.createError(
+            "the positions %s select %s in the first row, but %s in a longer one; pass %s with the names of the keys"
+                .formatted(
+                    String.join(",", positions),
+                    selectedInFirstRow.stream().limit(20).toList(),
+                    selected.stream().limit(20).toList(),
+                    options.formatOption("columns", "LIST")));
+      }
+    }
   }
 
   @Override

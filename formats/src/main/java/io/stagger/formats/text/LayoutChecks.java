@@ -9,6 +9,7 @@ import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.OpenSplit;
 import io.stagger.formats.text.HeaderDetector.Verdict;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -185,7 +186,7 @@ record LayoutChecks(
 
   /**
    * Among numbers, such a row is a bad row that may be skipped. A type name is an id if it recurs
-   * below, or with {@code --ids string}.
+   * below and the row is no self-loop, or with {@code --ids string}.
    */
   private boolean hasTypeNames(Fields row, InputSchema schema) {
     boolean mayBeValid = schema.idType() == IdType.STRING && shape != null && !shape.hasValue();
@@ -193,13 +194,14 @@ record LayoutChecks(
     return (mayBeValid || options.maxBadRowCount() == 0)
         && (shape == null || options.idType() != IdType.STRING)
         && 2 * types.size() > row.getTrimmedCount()
-        && rows.stream()
-            .skip(2)
-            .map(Fields::listTexts)
-            // A concatenated file repeats the whole row.
-            .filter(texts -> !texts.equals(row.listTexts()))
-            .flatMap(List::stream)
-            .noneMatch(types::contains);
+        && (Set.copyOf(row.listTexts()).size() == 1
+            || rows.stream()
+                .skip(2)
+                .map(Fields::listTexts)
+                // A concatenated file repeats the whole row.
+                .filter(texts -> !texts.equals(row.listTexts()))
+                .flatMap(List::stream)
+                .noneMatch(types::contains));
   }
 
   private boolean hasSecondNames() {

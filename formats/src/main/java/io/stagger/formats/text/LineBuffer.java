@@ -89,6 +89,17 @@ final class LineBuffer {
     return !isAfterUnterminatedLine() && (bytes[index] != '\n' || readByteBefore(index) != '\r');
   }
 
+  /**
+   * Returns whether the window shows a further line, even of a later split, with a leading digit.
+   */
+  boolean isBeforeDigit() {
+    int index = position;
+    while (index < filledLength && isTerminator(bytes[index])) {
+      index++;
+    }
+    return index < filledLength && Character.isDigit(bytes[index]);
+  }
+
   private int readByteBefore(int index) {
     if (index == 0 && previousByte == UNKNOWN_BYTE && origin > 0) {
       ByteBuffer previous = ByteBuffer.allocate(1);

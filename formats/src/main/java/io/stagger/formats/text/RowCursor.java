@@ -42,6 +42,7 @@ final class RowCursor {
   private final @Nullable RowShape shape;
   private final List<String> leadingComments;
   private final boolean mayBeLgl;
+  private final boolean hasLglSourceType;
   private final int[] numericColumns;
   private final boolean hasTextColumn;
   private final ReadOptions options;
@@ -72,6 +73,8 @@ final class RowCursor {
         shape != null
             && shape.getIdCount() == 2
             && UnsupportedText.mayBeLgl(leadingComments, layout.listDataRows());
+    hasLglSourceType =
+        mayBeLgl && UnsupportedText.hasLglSourceType(leadingComments, layout.listDataRows());
     numericColumns =
         IntStream.range(0, columnCount)
             .filter(index -> head.columns().get(index).kind().isNumeric())
@@ -238,7 +241,7 @@ final class RowCursor {
     }
     Optional<String> problem =
         UnsupportedText.describeLglSection(comment, leadingComments, options);
-    if (mayBeLgl && problem.isPresent()) {
+    if (mayBeLgl && problem.isPresent() && (hasLglSourceType || lines.isBeforeDigit())) {
       throw createError(problem.get());
     }
     String first = fields.getText(0);

@@ -68,7 +68,7 @@ final class UnsupportedText {
 
   /**
    * Returns whether {@code leadingComments} may name sources of LGL, with {@code rows} as their
-   * targets and weights. A source has the type of the targets.
+   * targets and weights.
    */
   static boolean mayBeLgl(List<String> leadingComments, List<Fields> rows) {
     return !leadingComments.isEmpty()
@@ -76,9 +76,15 @@ final class UnsupportedText {
         && rows.stream()
             .allMatch(row ->
                 row.getTrimmedCount() < 2
-                    || (row.getTrimmedCount() == 2 && Numbers.classifyField(row, 1).isNumeric()))
-        && (!Numbers.classifyColumn(rows, 0).isNumeric()
-            || StringIdRules.INTEGER.matcher(leadingComments.getLast().substring(2)).matches());
+                    || (row.getTrimmedCount() == 2 && Numbers.classifyField(row, 1).isNumeric()));
+  }
+
+  /**
+   * Returns whether the source in a file for which {@link #mayBeLgl} holds has its targets' type.
+   */
+  static boolean hasLglSourceType(List<String> leadingComments, List<Fields> rows) {
+    return !Numbers.classifyColumn(rows, 0).isNumeric()
+        || StringIdRules.INTEGER.matcher(leadingComments.getLast().substring(2)).matches();
   }
 
   /**

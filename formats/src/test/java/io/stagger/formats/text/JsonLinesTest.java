@@ -112,6 +112,17 @@ class JsonLinesTest {
   }
 
   @Test
+  void positionsThatALongerRowShiftsAreRefused() {
+    InputFile file = createJson("{'page':1,'link':0}\n{'rel':9,'page':2,'link':3}\n");
+
+    assertThatThrownBy(() ->
+            readEdges(file, RowShape.EDGE, Map.of("columns", "1,2", "max-bad-rows", "1"), 100))
+        .hasMessageContainingAll("[rel, page]", "[page, link]", "names");
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("columns", "page,link"), 100))
+        .containsExactly("1|0", "2|3");
+  }
+
+  @Test
   void aListColumnMayStartWithMoreNullsThanTheSampleHolds() {
     String text = "{\"src\": 1, \"dst\": null}\n".repeat(1100) + "{\"src\": 2, \"dst\": [3, 4]}\n";
 
