@@ -7,7 +7,7 @@
 - **Fix:** Beside all columns of an edge, an index of unique values or of times is dropped, unless it is named like a part of an edge.
   If ids may need numbering and the types leave a doubt, a job on one sample row selects the columns. Joined targets get the type of the sources.
 - **Cost:** A second job for such tables, also if fractional weights precede integer ids. It was not timed.
-  A unique index `child` beside the integers `parent, depth` is ignored, as in the last release: nothing tells it from `edge_id` beside `page, link`.
+  The rule for unique values was [narrowed](unique-index-of-sources.md).
 - **Test:** `test_edge_columns.py`. 8 of its 12 cases failed before.
 
 The columns `user, score`, and unknown names beside an index whose values repeat, still need `columns=`. The first may be a list of values, and the second is what `set_index` makes of a source column.

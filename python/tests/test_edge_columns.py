@@ -39,6 +39,12 @@ def test_an_index_that_may_hold_ids_needs_columns(edges):
         stagger.pagerank(edges)
 
 
+def test_numpy_integers_of_several_widths_stay_integers():
+    ranks = stagger.pagerank([(np.int32(1), np.int64(2)), (np.int64(3), np.int32(2))])
+
+    assert ranks["id"].tolist() == [2, 1, 3]
+
+
 def test_the_columns_of_a_dict_may_be_dicts():
     assert_ranks(stagger.pagerank(LINKS.to_dict()), range(5), solve_ranks())
 
@@ -56,12 +62,13 @@ def test_pairs_may_be_numpy_dates():
     assert ranks["id"].tolist() == [second, first]
 
 
-@pytest.mark.xfail(strict=True, reason="a unique index looks like row labels")
-def test_a_unique_index_of_sources_needs_columns():
-    tree = pd.DataFrame({"child": [1, 2, 3], "parent": [0, 0, 1], "depth": [1, 1, 2]})
+@pytest.mark.parametrize("name", ["child", "id"])
+@pytest.mark.parametrize("convert", [pd.DataFrame, pa.Table.from_pandas])
+def test_a_unique_index_of_sources_needs_columns(name, convert):
+    tree = pd.DataFrame({name: [1, 2, 3], "parent": [0, 0, 1], "depth": [1, 1, 2]})
 
     with pytest.raises(stagger.StaggerError, match="columns="):
-        stagger.pagerank(tree.set_index("child"))
+        stagger.pagerank(convert(tree.set_index(name)))
 
 
 def test_one_id_column_may_have_fractions_beside_integer_weights():

@@ -15,6 +15,7 @@ import pyarrow as pa
 from stagger.errors import StaggerError
 
 EDGE_WORDS = re.compile(r"source|src|from|start|target|tgt|dst|dest|weight|(?<![a-z])(to|end)")
+ROW_WORDS = re.compile(r"(?<![a-z])(edge|row|index|idx)(?![a-z])|edgeid|rowid")
 
 
 def is_table(value: Any) -> bool:
@@ -78,16 +79,21 @@ def drop_row_labels(table: Any, column_count: int) -> Any:
         index, names = table.index, list_index_labels(table)
         has_times = index.dtype.kind in "mM" and index.dtype not in list(table.dtypes)
         # The keys of a `groupby` are unique too, and two of them may be the ids.
-        has_labels = has_times or (index.nlevels == 1 and index.is_unique)
+        has_labels = has_times or (index.nlevels == 1 and index.is_unique and _names_rows(names))
         if names and has_labels and not EDGE_WORDS.search(str(names).lower()):
             return table.reset_index(drop=True)
         return table
     # Arrow has a RangeIndex only in its metadata, and any other index as a column.
     levels = (table.schema.pandas_metadata or {}).get("index_columns", [])
     names = [level["name"] for level in levels if isinstance(level, dict)]
-    if names and not EDGE_WORDS.search(str(names).lower()):
+    if _names_rows(names) and not EDGE_WORDS.search(str(names).lower()):
         return table.replace_schema_metadata()
     return table
+
+
+def _names_rows(names: list[Any]) -> bool:
+    """Unique values are no evidence, since the sources of a tree are unique too."""
+    return bool(ROW_WORDS.search(str(names).lower()))
 
 
 def parse_labels(table: Any, columns: str | Iterable[Any]) -> list[Any]:
