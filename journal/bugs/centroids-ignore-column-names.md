@@ -13,4 +13,7 @@ That left the match by position for a stored dataset, for an input that the clie
 The client now sends the earlier job's schema as a fingerprint, which is no part of a job's identity. The point manifest keeps its own schema, and the workers compare the two before acceptance. Names that do not fit are stated as digests of their set and order.
 The refusal comes after the import. `JobArgumentsTest.theClusterRefusesPermutedCentroidsForADataset` failed before, and `.theClusterRefusesPermutedCentroidsWhoseNamesTheStatusOmits` covers the digests.
 
-**What remains:** a dataset of an earlier release, or its output of more than 8 columns, has no names, so the permuted run equals the right one. The catalog omits the schema of a status above 8 KiB, and the Java client sends no schema by itself.
+**What remains:** a dataset of an earlier release, or its output of more than 8 columns, has no names, so the permuted run equals the right one.
+
+The catalog omitted the schema of a status above 8 KiB. It now keeps the names, or their digests; `CatalogStatusTest` failed before.
+The Java client and the HTTP API take centroids only as an attachment of floats. A caller that has put them in the points' order and one that has not send requests that differ only in those floats, so the caller must pass the fingerprint.

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.client.model.JobStatus;
 import io.stagger.client.model.Json;
+import io.stagger.formats.point.CoordinateNames;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
@@ -25,8 +27,14 @@ final class CatalogStatus {
   static String formatStatus(JobStatus job) throws IOException {
     String json = Json.format(job);
     if (json.length() > MAX_FULL_LENGTH) {
-      Map<?, ?> fields = Json.parse(json.getBytes(UTF_8), Map.class);
+      Map<?, ?> parsed = Json.parse(json.getBytes(UTF_8), Map.class);
+      Map<Object, Object> fields = new LinkedHashMap<>(parsed);
       fields.keySet().removeAll(OPTIONAL_FIELDS);
+      // A job that takes the centroids compares its columns with these.
+      String schema = job.getStringMap("schemas").get("input");
+      if (schema != null && CoordinateNames.hasNames(schema)) {
+        fields.put("schemas", Map.of("input", CoordinateNames.limitLength(schema)));
+      }
       json = Json.format(fields);
     }
     return json.length() <= MAX_LENGTH ? json : "";

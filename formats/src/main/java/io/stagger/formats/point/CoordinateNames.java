@@ -70,6 +70,15 @@ public final class CoordinateNames {
     return findDigests(description).isPresent();
   }
 
+  /**
+   * Returns a description with the same order of names, which it must have, and a bounded length.
+   */
+  public static String limitLength(String description) {
+    return description.length() <= 2 * MAX_LENGTH
+        ? description
+        : "%s... (%s%s)".formatted(PREFIX, DIGEST_PREFIX, findDigests(description).orElseThrow());
+  }
+
   /** Throws if the two descriptions have the same names in different orders. */
   public static void checkCentroidOrder(String centroidDescription, String pointDescription) {
     String expected = findDigests(centroidDescription).orElse("");
