@@ -155,7 +155,7 @@ final class JobSubmitter {
 
   private Optional<String> findLocationToAwait(JobStatus job) {
     return findInvisibleInput(job)
-        .filter(input -> needsAbsentHosts(input, getErrorMessage(job)))
+        .filter(input -> needsAbsentHosts(leader, input, getErrorMessage(job)))
         .map(input -> resolveLocation(input.location()))
         .filter(location -> !awaitedLocations.contains(location));
   }
@@ -184,16 +184,17 @@ final class JobSubmitter {
     return error == null ? "" : error.message();
   }
 
-  private static boolean mayUpload(JobInput input, String errorMessage) {
-    return errorMessage.contains(ShardNames.ABSENT_HOLDER_TEXT)
-        ? !needsAbsentHosts(input, errorMessage)
-        : !errorMessage.contains(ShardNames.MISSING_SHARDS_TEXT)
-            || Files.isRegularFile(Path.of(resolveLocation(input.location())));
+  private boolean mayUpload(JobInput input, String errorMessage) {
+    return !needsAbsentHosts(leader, input, errorMessage)
+        && (errorMessage.contains(ShardNames.ABSENT_HOLDER_TEXT)
+            || !errorMessage.contains(ShardNames.MISSING_SHARDS_TEXT)
+            || Files.isRegularFile(Path.of(resolveLocation(input.location()))));
   }
 
   /** Returns whether the client's files at an invisible input may be one of several shards. */
-  static boolean needsAbsentHosts(JobInput input, String errorMessage) {
-    return errorMessage.contains(ShardNames.ABSENT_HOLDER_TEXT)
+  static boolean needsAbsentHosts(LeaderConnection leader, JobInput input, String errorMessage) {
+    return (errorMessage.contains(ShardNames.ABSENT_HOLDER_TEXT)
+            || (hasLocalCopy(resolveLocation(input.location())) && ClientHost.isAbsentHost(leader)))
         && !FileAccess.createUnrestricted()
             .listLocation(
                 resolveLocation(input.location()), FileCount.parse(input.options()), _ -> {})
