@@ -531,6 +531,18 @@ public final class OutputTable {
         && !Boolean.parseBoolean(options.get(ExportOptions.RETRY));
   }
 
+  private static PublishedOutput describeTarget(PublishedOutput output) {
+    String realPath = output.getRealPath();
+    return PublishedOutput.newBuilder()
+        .setRealPath(realPath)
+        .setGeneration(output.getGeneration())
+        .addAllPartHosts(
+            output.getPartHostsList().stream()
+                .filter(host -> output.getRealPathsByHostOrDefault(host, realPath).equals(realPath))
+                .toList())
+        .build();
+  }
+
   void addToAssignment(StageAssignment.Builder assignment) {
     List<Long> recordHashes =
         catalog.listPathHashes(assignment.getSpec().getExport().getLocation());
@@ -546,6 +558,13 @@ public final class OutputTable {
                 .setRealPath(output.getRealPath())
                 .putAllRealPathsByHost(output.getRealPathsByHostMap()));
     if (state.getMetadataVersion() >= 2) {
+      String location = OutputCatalog.normalizePath(assignment.getSpec().getExport().getLocation());
+      recordHashes.stream()
+          .map(catalog::getOutput)
+          .filter(output -> !output.getIsDeleted() && !output.getRealPath().equals(location))
+          .sorted(Comparator.comparingLong(PublishedOutput::getGeneration).reversed())
+          .limit(MAX_LINKED_OUTPUT_COUNT)
+          .forEach(output -> assignment.addEarlierTargets(describeTarget(output)));
       findRecordOfExport(assignment.getJobId())
           .filter(_ ->
               BlockTable.listBlockIds(assignment.getSource()).stream()

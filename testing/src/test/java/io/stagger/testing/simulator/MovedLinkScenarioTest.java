@@ -84,7 +84,7 @@ class MovedLinkScenarioTest extends OutputScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {0, 1, 2})
   void anExportThroughOneOutdatedLinkLeavesTheEarlierNightItsRecord(int outdatedHost)
       throws IOException {
     long firstGeneration = findRecord(FIRST_OUTPUT).orElseThrow().getGeneration();
@@ -102,11 +102,29 @@ class MovedLinkScenarioTest extends OutputScenario {
   }
 
   @Test
+  void anOverwriteAfterOneMachineHasMovedItsDirectoryReplacesTheRecord() throws IOException {
+    assertOverwriteAfterMoveReplacesRecord(2);
+  }
+
+  private void assertOverwriteAfterMoveReplacesRecord(int host) throws IOException {
+    setLink(host, "night-2");
+    movePath(host, FIRST_OUTPUT, LINKED_OUTPUT);
+
+    long generation = exportCentroids(LINKED_OUTPUT);
+
+    assertThat(findRecord(FIRST_OUTPUT).orElseThrow().getGeneration()).isEqualTo(generation);
+  }
+
+  @Test
   @ExpectedToFail("the real path on the root identifies the export")
+  void anOverwriteAfterTheRootHasMovedItsDirectoryReplacesTheRecord() throws IOException {
+    assertOverwriteAfterMoveReplacesRecord(0);
+  }
+
+  @Test
   void anExportFromAnOutdatedRootLeavesTheEarlierNightItsRecord() throws IOException {
     long firstGeneration = findRecord(FIRST_OUTPUT).orElseThrow().getGeneration();
-    setLink("night-2");
-    setLink(0, "night-1");
+    setLink(2, "night-2");
 
     exportCentroids(LINKED_OUTPUT);
 

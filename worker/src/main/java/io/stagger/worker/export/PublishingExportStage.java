@@ -115,6 +115,9 @@ final class PublishingExportStage extends ResultStage {
             }
           }
           written.putRealPathsByHost(assignment.getMembers(worker).getHost(), staging.realPath());
+          staging
+              .leftTargets()
+              .forEach(target -> written.putMovedTargets(target, staging.realPath()));
           isCreator = staging.isCreator();
           stagingLocation = staging.location();
           if (staging.earlierGeneration() > 0) {
@@ -143,6 +146,7 @@ final class PublishingExportStage extends ResultStage {
         addDirectories(message.getDirectoryCount(), message.getReplacesOutput());
         written.addAllArrayTasks(message.getArrayTasksList());
         written.putAllRealPathsByHost(message.getRealPathsByHostMap());
+        written.putAllMovedTargets(message.getMovedTargetsMap());
         onWritten();
       }
       case KIND_TOP_ROWS -> topTransfer.onPage(sender, WorkerTree.ROOT, payload, top);
@@ -281,9 +285,11 @@ final class PublishingExportStage extends ResultStage {
   }
 
   private void startPublication() {
+    String rootPath = written.getRealPathsByHostOrThrow(assignment.getMembers(worker).getHost());
+    // If this host has missed the move of a link, the earlier target keeps its record.
     recordPaths =
         RecordPaths.selectPaths(
-            written.getRealPathsByHostOrThrow(assignment.getMembers(worker).getHost()),
+            written.getMovedTargetsOrDefault(rootPath, rootPath),
             written.getRealPathsByHostMap(),
             assignment.getLinkedOutputsList());
     long pathHash = recordPaths.computePathHash();

@@ -17,6 +17,7 @@ import io.stagger.formats.output.RetainedOutputs;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.store.TargetState;
 import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
 import java.io.IOException;
@@ -44,13 +45,16 @@ final class WorkerOutput implements AutoCloseable {
    *
    * @param realPath that of the output; empty on S3
    * @param earlierGeneration 0 if the earlier output has none, or another worker is the creator
+   * @param leftTargets the real paths of earlier exports to the location that no longer leads to
+   *     them on this host, although it still has their outputs there
    */
   record Staging(
       String location,
       boolean isCreator,
       boolean hasEarlierOutput,
       String realPath,
-      long earlierGeneration) {}
+      long earlierGeneration,
+      List<String> leftTargets) {}
 
   private final FileAccess files;
   private final StageAssignment assignment;
@@ -106,7 +110,8 @@ final class WorkerOutput implements AutoCloseable {
         RetainedOutputs.formatToken(
             assignment.getJobId(), ownGeneration, assignment.getAttemptId());
     if (isOnS3() && !isRoot) {
-      return new Staging(files.getStagingArea(location, token).getLocation(), false, false, "", 0);
+      return new Staging(
+          files.getStagingArea(location, token).getLocation(), false, false, "", 0, List.of());
     }
     if (!isOnS3() && !Path.of(location).isAbsolute()) {
       throw StaggerException.invalidInput(
@@ -121,7 +126,7 @@ final class WorkerOutput implements AutoCloseable {
     StagedOutput staged = StagedOutput.create(files, location, createPolicy(), token);
     if (isOnS3()) {
       ownedOutput = staged;
-      return new Staging(staged.getStagingLocation(), true, false, "", 0);
+      return new Staging(staged.getStagingLocation(), true, false, "", 0, List.of());
     }
     if (staged.isCreator()) {
       ownedOutput = staged;
@@ -141,12 +146,37 @@ final class WorkerOutput implements AutoCloseable {
         deleteEarlierAttempts(staged);
       }
     }
+    String realPath = FileAccess.resolveRealPath(location).toString();
     return new Staging(
         staged.getStagingLocation(),
         staged.isCreator(),
         Files.exists(Path.of(location, StagedOutput.JOB_FILE)),
-        FileAccess.resolveRealPath(location).toString(),
-        earlierGeneration);
+        realPath,
+        earlierGeneration,
+        listLeftTargets(realPath));
+  }
+
+  private List<String> listLeftTargets(String realPath) {
+    return assignment.getEarlierTargetsList().stream()
+        .filter(target -> target.getPartHostsList().contains(host) && hasOutputAt(target, realPath))
+        .map(PublishedOutput::getRealPath)
+        .toList();
+  }
+
+  /**
+   * Returns whether the generation of {@code target} is at its path, which is not {@code realPath}.
+   */
+  private static boolean hasOutputAt(PublishedOutput target, String realPath) {
+    try {
+      Path directory = Path.of(target.getRealPath()).toRealPath();
+      return !directory.toString().equals(realPath)
+          && OutputGenerations.findGeneration(directory)
+              .filter(found -> found.number() == target.getGeneration())
+              .isPresent();
+    } catch (IOException _) {
+      // The earlier target was deleted, or its disk has failed.
+      return false;
+    }
   }
 
   /** The parts that the job itself has published are not its input, even if a glob reaches them. */
