@@ -66,14 +66,31 @@ class LocationMeaningScenarioTest extends ShardScenario {
   @Test
   @ExpectedToFail("a count needs one link target, and 'any' needs files from after the removal")
   void shardsBehindDifferingLinksCanBeReadAfterARemoval() throws IOException {
+    removeHostBesideDifferingLinks();
+
+    assertThat(List.of(runJob("/edges", 2), runJob("/edges", "any"))).contains("");
+  }
+
+  @Test
+  void theAdviceForShardsBehindDifferingLinksCompletesAfterARemoval() throws IOException {
+    removeHostBesideDifferingLinks();
+    assertThat(runJob("/edges", 2)).contains("--file-count any");
+    assertThat(runJob("/edges", "any")).contains("_MANIFEST").doesNotContain("--file-count N");
+
+    writeFile(0, "volume-0/_MANIFEST", "part-0\npart-1\n");
+
+    assertCompletes("/edges", "any");
+    Files.delete(getPath(1, "volume-1/part-1"));
+    assertThat(runJob("/edges", "any")).contains("part-1");
+  }
+
+  private void removeHostBesideDifferingLinks() throws IOException {
     for (int host = 0; host < 2; host++) {
       writeShard(host, "volume-%d/part-%d".formatted(host, host));
       Files.createSymbolicLink(getPath(host, "edges"), Path.of("volume-" + host));
     }
     stopHost(2);
     removeHost(2);
-
-    assertThat(List.of(runJob("/edges", 2), runJob("/edges", "any"))).contains("");
   }
 
   private void writeNight(int host, String night, String subdirectory) throws IOException {

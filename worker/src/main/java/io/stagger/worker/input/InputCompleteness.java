@@ -190,8 +190,15 @@ record InputCompleteness(
       if (file.getModifiedNanos() < removalNanos) {
         throw StaggerException.invalidInput(
             ("a machine with its own disk at %s was removed after %s was written, so shards may be"
-                    + " missing; pass %s with the expected number of files")
-                .formatted(spec.getLocation(), file.getName(), formatFileCount("N")));
+                    + " missing; %s")
+                .formatted(
+                    spec.getLocation(),
+                    file.getName(),
+                    input.getHostsByLinkTargetCount() > 1
+                        ? "list all files in a %s there, and keep %s"
+                            .formatted(InputManifest.FILE_NAME, formatFileCount("any"))
+                        : "pass %s with the expected number of files"
+                            .formatted(formatFileCount("N"))));
       }
     }
   }
