@@ -2,7 +2,7 @@
 
 - **Found by:** a review (model) of the journal and the documents.
 - **Symptom:** With credentials that are limited to a Delta table's subdirectory without `=`, deleted rows are read.
-- **Test:** `S3ListingTest.refusesATableWhoseLogTheCredentialsHide`, expected to fail.
+- **Test:** `S3ListingTest.refusesAConvertedTableWhoseLogTheCredentialsHide`, expected to fail.
 
 ## Why no request tells
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
 import io.stagger.client.OutputCatalog;
 import io.stagger.client.model.OutputRecord.State;
 import io.stagger.formats.location.FileAccess;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches the nights before 2027-01-04. A night is named by its day. */
 class NightSearchTest {
@@ -75,6 +77,16 @@ class NightSearchTest {
     catalog.workerFiles.add(getNight(2).resolve("job.json"));
 
     assertThat(findLatestResult(false)).hasValue(getNight(2));
+  }
+
+  @Test
+  @ExpectedToFail("No record has the name of a link that no export has used.")
+  void aNightThatIsALinkOnlyOnTheWorkersIsNotSkipped() throws IOException {
+    writeDownload(getNight(1), 1);
+    catalog.putRecord(parent.resolveSibling("target"), 7);
+    catalog.workerFiles.add(getNight(2).resolve("job.json"));
+
+    assertThatThrownBy(() -> findLatestResult(true)).isInstanceOf(StaggerException.class);
   }
 
   @Test

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.services.s3.S3Client;
 
 class S3ListingTest {
@@ -171,6 +172,16 @@ class S3ListingTest {
 
     assertThat(readInput("table/x7")).containsExactly("rows");
     assertThat(readInput("table/x7/part-*")).containsExactly("rows");
+  }
+
+  @Test
+  @ExpectedToFail("Every response equals that for plain Parquet below a denied parent.")
+  void refusesAConvertedTableWhoseLogTheCredentialsHide() {
+    server.putObject("table/_delta_log/0.json", "{}");
+    putObjectBelowDeniedParent("part-0.parquet");
+
+    assertThatThrownBy(() -> readInput("table/x7"))
+        .hasMessageContaining("deleted or uncommitted rows");
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one machine has proves nothing about the disk of an absent or removed one. */
 class LostHolderScenarioTest extends ShardScenario {
@@ -62,6 +63,20 @@ class LostHolderScenarioTest extends ShardScenario {
     assertThat(runJob("/night-1", "any")).contains("was removed", "--file-count N");
     assertCompletes("/night-1", 2);
     assertCompletes("/night-2", "any");
+  }
+
+  @Test
+  @ExpectedToFail("The files have the times of a night that was written for two machines")
+  void anyRefusesANightWhoseProducerWasRemovedBeforeTheOthersWrote() throws IOException {
+    writeShard(2, "night/part-2");
+    stopHost(2);
+    removeHost(2);
+    simulator.runFor(Duration.ofSeconds(1));
+    for (int host = 0; host < 2; host++) {
+      writeShard(host, "night/part-" + host);
+    }
+
+    assertThat(runJob("/night", "any")).contains("was removed");
   }
 
   private String runJob(Path input) {

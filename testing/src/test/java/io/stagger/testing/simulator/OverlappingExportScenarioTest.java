@@ -655,6 +655,16 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     assertThat(getJobState(exportId)).isEqualTo(JobState.JOB_STATE_FAILED);
   }
 
+  @Test
+  @ExpectedToFail("The record precedes the renames, and the other machines finish theirs")
+  void anExportThatLosesItsResultAndAPreparedPartChangesNoOutput() throws IOException {
+    long generation = readGeneration(1);
+
+    aRecordedExportFailsOnceItsResultAndAPreparedPartAreLost(/* isRemoved= */ true);
+
+    assertThat(readGeneration(1)).isEqualTo(generation);
+  }
+
   private boolean isOnFirstHost(WorkerSlot worker) {
     return cluster.listWorkers().indexOf(worker) % HOST_COUNT == 0;
   }
