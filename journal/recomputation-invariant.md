@@ -23,4 +23,3 @@ The rejected options were not built.
 
 - A staged export that has had an attempt fails when its result is replaced, because a fenced worker may still write to its one location. The commands repeat it. An export that the workers publish has a staging directory for each attempt, and now restarts instead (`RecomputeSafetyScenarioTest.anExportThatTheWorkersPublishRestartsOnTheRecomputedResult`).
 - The `errorBound` of an unread result [can rise](bugs/recomputed-error-bound.md).
-- A dataset that is imported again during a large outage is partitioned for the workers that answered then, and [can reject a tolerance](bugs/recomputed-dataset-rejects-tolerance.md).

@@ -1,10 +1,11 @@
-# A recomputed dataset rejects a tolerance that it met before (open)
+# A recomputed dataset rejected a tolerance that it met before
 
 - **Found by:** independent tester (model), on real processes.
-- **Symptom:** After an outage of most workers, and with all of them up again, a PageRank command that had completed on a stored dataset fails with `INVALID_INPUT`. Its tolerance is near the rounding limit.
-- **Cause:** The dataset keeps the partitions of the import on the remaining workers. They are larger, and so is the rounding margin: the least tolerance rises from 1.2e-12 to 2.1e-12 in the test. A job that was accepted [returns to the earlier blocks](reimport-rejects-tolerance.md).
-- **Remedy:** Delete the dataset and import it again, or pass the tolerance that the error names.
-- **Test:** `RecomputeToleranceScenarioTest.aRecomputedDatasetAcceptsTheSameTolerance`, expected to fail.
+- **Symptom:** After an outage of most workers, and with all of them up again, a PageRank command that had completed on a stored dataset failed with `INVALID_INPUT`. Its tolerance was near the rounding limit.
+- **Cause:** The dataset kept the partitions of the import on the remaining workers. They are larger, and so is the rounding margin: the least tolerance rose from 1.2e-12 to 2.1e-12 in the test.
+- **Fix:** The recomputation of a stored graph has at least the dataset's number of partitions.
+- **Cost:** The remaining workers import and run more, smaller partitions. That was not timed.
+- **Limit:** The partitions' boundaries can differ, so the margin is close to the earlier one, but need not equal it.
+- **Test:** `RecomputeToleranceScenarioTest.aRecomputedDatasetAcceptsTheSameTolerance` was expected to fail. The stored case of `.aJobReturnsToTheImportThatMeetsItsTolerance` keeps its fault, and now asserts completion instead of a wait.
 
-No fix was built. The repeated import could be given the first one's partition count, which changes how the workers plan an import and its memory.
-Or the dataset could keep both manifests until the holders return, which changes its stored record and pins both on disk.
+Keeping both manifests until the holders return was not built: it changes the stored record, and pins both on disk.

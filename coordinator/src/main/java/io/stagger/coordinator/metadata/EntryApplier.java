@@ -61,6 +61,12 @@ public final class EntryApplier {
         case START_ATTEMPT ->
             attempts.startAttempt(entry.getStartAttempt(), entry.getReservesGenerations());
         case ABORT_ATTEMPT -> attempts.abortAttempt(entry.getAbortAttempt());
+        case IGNORE_CHANGE_TIMES ->
+            state
+                .getJobs()
+                .putJob(
+                    state.getJobs().getJob(entry.getIgnoreChangeTimes()).toBuilder()
+                        .setIgnoresChangeTimes(true));
         case CHANGE_SLOTS -> attempts.changeSlots(entry.getChangeSlots());
         case RECOMPUTE_STAGE -> recomputations.recomputeStage(entry.getRecomputeStage());
         case SWITCH_DATASET -> recomputations.switchDataset(entry.getSwitchDataset());

@@ -93,9 +93,13 @@ public record JobStage(JobRecord job, int index) {
 
   /** Returns the specification that the workers get. */
   static JobSpec getAssignedSpec(JobRecordOrBuilder job) {
-    return job.getStagesList().stream().anyMatch(StageRecord::getOmitsWarmStart)
-        ? RecomputeTransitions.omitWarmStartHint(job.getSpec())
-        : job.getSpec();
+    JobSpec spec =
+        job.getStagesList().stream().anyMatch(StageRecord::getOmitsWarmStart)
+            ? RecomputeTransitions.omitWarmStartHint(job.getSpec())
+            : job.getSpec();
+    return job.getIgnoresChangeTimes()
+        ? spec.toBuilder().setIgnoresChangeTimes(true).build()
+        : spec;
   }
 
   boolean followsJoin() {

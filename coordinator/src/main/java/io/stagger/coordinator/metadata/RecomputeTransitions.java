@@ -183,6 +183,11 @@ public final class RecomputeTransitions {
           ErrorCode.NOT_FOUND, "dataset '%s' was deleted".formatted(spec.getDatasetName()));
     } else {
       spec = omitWarmStartHint(spec.build()).toBuilder();
+      DatasetRecord dataset = state.findDatasetCreatedBy(original);
+      if (dataset != null && dataset.getKind() == DatasetKind.DATASET_KIND_GRAPH) {
+        // The dataset outlives the outage, and larger partitions have a larger rounding margin.
+        spec.setMinPartitionCount(dataset.getManifest().getPartitionCount());
+      }
       if (jobs.listJobs().stream()
           .filter(job -> job.getRecomputedJobId().equals(jobId))
           .noneMatch(job -> ErrorBounds.hasRejectedLowerTolerance(jobs, job))) {

@@ -16,6 +16,9 @@ import java.util.function.LongPredicate;
  * are known to be of the listed version only once {@link #close} has returned.
  */
 public final class UnmodifiedSource implements ByteSource {
+  /** Ends the reason of an attempt that restarts because only a change time differs. */
+  public static final String RESTART_SUFFIX = "has changed, so the import starts again";
+
   private final ByteSource source;
   private final Path path;
   private final LongPredicate isListedTime;

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import on fewer workers has larger partitions, whose rounding margin rejects a tolerance. */
 class RecomputeToleranceScenarioTest extends RecomputeScenario {
@@ -58,7 +57,12 @@ class RecomputeToleranceScenarioTest extends RecomputeScenario {
     simulator.runFor(Duration.ofSeconds(25));
 
     assertThat(getJob(jobId).getFailure().getMessage()).isEmpty();
-    assertThat(getJob(jobId).getWaitReason()).contains("can certify only");
+    if (isStored) {
+      // A stored dataset keeps its number of partitions, so the job does not have to wait.
+      assertJobCompletes(jobId);
+    } else {
+      assertThat(getJob(jobId).getWaitReason()).contains("can certify only");
+    }
     cluster.listWorkers().forEach(NodeSlot::startIfStopped);
     assertJobCompletes(jobId);
   }
@@ -86,7 +90,6 @@ class RecomputeToleranceScenarioTest extends RecomputeScenario {
   }
 
   @Test
-  @ExpectedToFail("The dataset keeps the partitions of the import on two workers.")
   void aRecomputedDatasetAcceptsTheSameTolerance() {
     importDataset(workload.createSpec());
     JobSpec.Builder spec = setMinimumTolerance(createStoredSpec(workload));

@@ -121,6 +121,7 @@ public final class GraphImportStage extends PipelineStage {
                 findMinMemoryBytes(),
                 computeTaskMemoryBytes(),
                 BlockClient.MAX_BLOCK_BYTES,
+                context.getAssignment().getSpec().getMinPartitionCount(),
                 TuningSwitches.parse(spec)));
     return new CheckedPhase(
         phase, listing, totals -> phase.planNextStep(totals.getContent().toByteArray()));

@@ -11,6 +11,7 @@ import java.util.List;
  * @param workerMemoryBytes the memory of the smallest worker
  * @param taskMemoryBytes the heap that one task may use, its input pieces included
  * @param maxBlockBytes the limit of a stored block
+ * @param minUnitCount a lower bound of the number of units, or 0
  * @param tuning the switches of {@code --tuning}
  */
 public record ImportSettings(
@@ -23,6 +24,7 @@ public record ImportSettings(
     long workerMemoryBytes,
     long taskMemoryBytes,
     long maxBlockBytes,
+    int minUnitCount,
     JobParameters tuning) {
 
   /** The rows of a split. */

@@ -27,7 +27,8 @@ public abstract class InputStage extends RuntimeStage {
             context.getFiles(),
             context.getBlocks(),
             rules.specs(),
-            topology.getWorker(worker).getMemoryBytes());
+            topology.getWorker(worker).getMemoryBytes(),
+            context.getAssignment().getSpec().getIgnoresChangeTimes());
     input =
         new StageInput(
             worker,

@@ -37,6 +37,7 @@ final class SplitResolver {
   private final StageBlocks stageBlocks;
   private final List<InputSpec> specs;
   private final long memoryBytes;
+  private final boolean ignoresChangeTimes;
 
   /** In order of last use. Consecutive splits share the file's first block and one other. */
   private final SequencedMap<BlockId, BlockContent> cachedBlocks = new LinkedHashMap<>();
@@ -47,7 +48,9 @@ final class SplitResolver {
       FileAccess files,
       StageBlocks stageBlocks,
       List<InputSpec> specs,
-      long memoryBytes) {
+      long memoryBytes,
+      boolean ignoresChangeTimes) {
+    this.ignoresChangeTimes = ignoresChangeTimes;
     this.loop = loop;
     this.control = control;
     this.files = files;
@@ -74,15 +77,16 @@ final class SplitResolver {
                       ? nanos <= file.getModifiedNanos()
                       : nanos == file.getModifiedNanos(),
               nanos ->
-                  file.getHasSeparateInodes()
-                      ? nanos <= file.getChangedNanos()
-                      : nanos == file.getChangedNanos(),
+                  ignoresChangeTimes
+                      || (file.getHasSeparateInodes()
+                          ? nanos <= file.getChangedNanos()
+                          : nanos == file.getChangedNanos()),
               // This reaches the loop before the reader's error, so chmod does not fail the job.
               () ->
                   loop.execute(() ->
                       control.restartStage(
-                          "the inode of %s has changed, so the import starts again"
-                              .formatted(file.getName())))));
+                          "the inode of %s %s"
+                              .formatted(file.getName(), UnmodifiedSource.RESTART_SUFFIX)))));
     } else {
       fetchUpload(spec.getUploadedFiles(range.getFileIndex()), range, options, onFile);
     }

@@ -183,8 +183,21 @@ public final class CommitQueue {
           stage.job(),
           FailureKind.FAILURE_KIND_INVALID_INPUT,
           "the files of '%s' have changed since the job first read them".formatted(name));
+      return false;
     }
-    return name == null;
+    var verdict = aborter.getChangeTimes().comparePass(stage, request.getManifest().getSummary());
+    switch (verdict) {
+      case UNCHANGED -> {}
+      case NEEDS_ANOTHER_ATTEMPT ->
+          aborter.abortAttempt(
+              stage, "the inodes of its files keep changing, so it reads them twice");
+      case CHANGED ->
+          aborter.failJob(
+              stage.job(),
+              FailureKind.FAILURE_KIND_INVALID_INPUT,
+              "the input changed during the import: two imports have read different rows");
+    }
+    return verdict == ChangeTimePolicy.Verdict.UNCHANGED;
   }
 
   /** An import's commit carries the job's estimate, and waits until that fits. */

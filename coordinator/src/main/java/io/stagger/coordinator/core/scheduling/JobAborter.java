@@ -38,6 +38,7 @@ public final class JobAborter {
   private final JobMonitor monitor;
   private final DeferredFailures deferredFailures;
   private final RecomputePolicy recomputations;
+  private final ChangeTimePolicy changeTimes;
 
   public JobAborter(
       Term term, WorkerSessions sessions, JobMonitor monitor, DeferredFailures deferredFailures) {
@@ -46,10 +47,12 @@ public final class JobAborter {
     this.monitor = monitor;
     this.deferredFailures = deferredFailures;
     recomputations = new RecomputePolicy(term, sessions, monitor);
+    changeTimes = new ChangeTimePolicy(term);
     blocks = term.getState().getBlocks();
   }
 
   void abortAttempt(JobStage stage, String reason) {
+    changeTimes.recordAbort(stage, reason);
     term.proposeDecision(
         "restarting %s of %s: %s".formatted(stage.getKind(), stage.job().getId(), reason),
         LogEntry.newBuilder().setAbortAttempt(stage.getAttemptId()));
@@ -122,6 +125,11 @@ public final class JobAborter {
   void retainJobs(Collection<String> jobIds) {
     retriesByJob.keySet().retainAll(jobIds);
     recomputations.retainJobs(jobIds);
+    changeTimes.retainJobs(jobIds);
+  }
+
+  ChangeTimePolicy getChangeTimes() {
+    return changeTimes;
   }
 
   RecomputePolicy getRecomputations() {

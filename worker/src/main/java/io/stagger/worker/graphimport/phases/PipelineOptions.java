@@ -81,6 +81,7 @@ record PipelineOptions(
         Math.max(
             Math.ceilDiv(buildBytes, settings.taskMemoryBytes()),
             Math.ceilDiv(BLOCK_BYTES_PER_WORK * totalWork, settings.maxBlockBytes()));
+    minCount = Math.max(minCount, settings.minUnitCount());
     if (requestedUnitCount > 0) {
       return Math.toIntExact(Math.max(requestedUnitCount, minCount));
     }

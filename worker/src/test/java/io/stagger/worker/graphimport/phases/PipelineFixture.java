@@ -125,6 +125,7 @@ final class PipelineFixture {
             workerMemoryBytes,
             taskMemoryBytes,
             maxBlockBytes,
+            /* minUnitCount= */ 0,
             new JobParameters(tuning, Map.of()));
     LocalPipeline pipeline = new LocalPipeline(this::openSplit, checksDeterminism);
     Step.Completion completion =
