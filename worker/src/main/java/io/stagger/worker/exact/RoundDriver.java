@@ -50,9 +50,6 @@ import java.util.stream.IntStream;
 /** Moves one worker from round to round, and connects its state machines to each other. */
 final class RoundDriver<M>
     implements AllReduce.Listener, BatchPublisher.Listener, SliceScheduler.Listener {
-  /** A worker that is this much slower than its peers asks for no role in the reduce. */
-  private static final double MAX_REDUCER_SLOWDOWN = 2;
-
   private final StageContext context;
   private final Topology topology;
   private final Messenger messenger;
@@ -307,7 +304,7 @@ final class RoundDriver<M>
     int self = topology.getLocalWorker();
     RoleHints.Builder hints = RoleHints.newBuilder();
     IntStream.of(detector.listSuspectedWorkers()).forEach(hints::addAvoidedWorkers);
-    if (stealer.measureSlowdown() > MAX_REDUCER_SLOWDOWN
+    if (router.isTooSlowForRoles(stealer.measureSlowdown())
         || topology.getPlacement().isLeaving(self)) {
       hints.addAvoidedWorkers(self);
     }
@@ -389,9 +386,8 @@ final class RoundDriver<M>
       stealer.reportLoad();
     }
     stealer.reportLag();
-    if (isMeasured
-        && (remainingNanos <= 2 * stealer.getHandoverNanos() || scheduler.hasIdleThread())) {
-      stealer.requestWork();
+    if (isMeasured) {
+      stealer.requestWork(scheduler.hasIdleThread() ? 0 : remainingNanos);
     }
   }
 

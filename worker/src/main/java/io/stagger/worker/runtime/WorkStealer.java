@@ -51,6 +51,9 @@ public final class WorkStealer {
     }
   }
 
+  /** Equal workers' times for a unit differ by less than this factor. */
+  private static final double MIN_SLOWER_RATIO = 1.4;
+
   private final EventLoop loop;
   private final Topology topology;
   private final Messenger messenger;
@@ -150,7 +153,7 @@ public final class WorkStealer {
     for (Peer peer : peers.values()) {
       long lagNanos = endNanos - Math.max(nowNanos + handoverNanos, peer.endNanos);
       if (peer.round == round
-          && lagNanos > minGainNanos
+          && lagNanos > getMinGainNanos(workload.getNanosPerWork(), peer.nanosPerWork) / 2
           && (peer.reportedRound != round
               || endNanos - peer.reportedEndNanos > Math.max(minGainNanos, lagNanos / 2))) {
         sendLoad(peer);
@@ -158,20 +161,28 @@ public final class WorkStealer {
     }
   }
 
-  /** Asks the latest victim for work, if it lags and no recent request is unanswered. */
-  public void requestWork() {
+  /**
+   * Asks the latest victim for work, if it lags and no recent request is unanswered. A running unit
+   * cannot move, so it asks before the victim starts one that would outlast {@code busyNanos}, the
+   * time until this worker has an idle thread.
+   */
+  public void requestWork(long busyNanos) {
     if (isLeaving(topology.getLocalWorker())) {
       return;
     }
     long nowNanos = loop.nanoTime();
     long endNanos = nowNanos + Math.max(handoverNanos, workload.estimateRemainingNanos());
-    long latestEndNanos = endNanos + workload.getMinGainNanos() / 2;
+    long latestEndNanos = endNanos;
     Peer latest = null;
     for (Peer victim : victims) {
       if (victim.owesGrant && nowNanos - victim.requestNanos <= 2 * handoverNanos) {
         return;
       }
-      if (victim.endNanos > latestEndNanos && isAvailable(victim)) {
+      if (victim.endNanos > latestEndNanos
+          && victim.endNanos - endNanos
+              > getMinGainNanos(victim.nanosPerWork, workload.getNanosPerWork()) / 2
+          && (double) (busyNanos - 2 * handoverNanos) <= victim.nanosPerWork
+          && isAvailable(victim)) {
         latest = victim;
         latestEndNanos = victim.endNanos;
       }
@@ -216,6 +227,15 @@ public final class WorkStealer {
     return peerTimes.length == 0 || workload.getNanosPerWork() == 0
         ? 1
         : workload.getNanosPerWork() / peerTimes[(peerTimes.length - 1) / 2];
+  }
+
+  /** The lag of a slower worker is no error of an estimate, so any gain justifies a move. */
+  private long getMinGainNanos(double victimNanosPerWork, double thiefNanosPerWork) {
+    return isSlower(victimNanosPerWork, thiefNanosPerWork) ? 0 : workload.getMinGainNanos();
+  }
+
+  private static boolean isSlower(double nanosPerWork, double otherNanosPerWork) {
+    return otherNanosPerWork > 0 && nanosPerWork > MIN_SLOWER_RATIO * otherNanosPerWork;
   }
 
   private boolean isAvailable(Peer victim) {
@@ -313,8 +333,12 @@ public final class WorkStealer {
     double lagNanos = (double) (endNanos - thief.endNanos);
     double acceptableWork = request.getMaxWork();
     for (int home : new int[] {thief.worker, topology.getLocalWorker()}) {
-      // A return ends the cost of a second cache, so any gain justifies it.
-      long minGainNanos = home == thief.worker ? 0 : workload.getMinGainNanos();
+      // A return ends the cost of a second cache, so any gain justifies it, unless the home is
+      // slow.
+      long minGainNanos =
+          home == thief.worker && !isSlower(thief.nanosPerWork, workload.getNanosPerWork())
+              ? 0
+              : getMinGainNanos(workload.getNanosPerWork(), thief.nanosPerWork);
       for (int unit : candidates) {
         double work = workload.getWork(unit);
         double movedNanos = work * movedNanosPerWork;

@@ -54,7 +54,6 @@ class ExactRoundStageTest {
   }
 
   @Test
-  @ExpectedToFail(REBUILD_COST_LIMIT)
   void stragglersCostLittleMoreThanTheirLostCapacityWithCostlyRebuilds() {
     Duration healthy = runWithStragglers(SyncMode.SYNC_MODE_BARRIER, 1);
     assertThat(

@@ -194,6 +194,39 @@ class ShardedReduceTest {
   }
 
   @Test
+  void noSlowWorkerHasARoleIfAQuarterOfItsGroupIsSlow() {
+    ExactScenario scenario = createScenario(new StageHarness(11, 16), 16, 16);
+    scenario.harness.useGrid(16);
+    scenario.useShardedJob(4 * LARGE_SUM_BYTES, 1);
+    List<Integer> slowWorkers = List.of(1, 6, 10, 15);
+    slowWorkers.forEach(worker -> scenario.harness.getProcess(worker).setSlowdown(3));
+    scenario.startAttempt();
+    scenario.finishAndVerify();
+    assertThat(scenario.deliveries)
+        .filteredOn(delivery -> delivery.message().getPartial().getRound() > 4)
+        .map(ExactScenario.Delivery::receiver)
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(slowWorkers);
+  }
+
+  /** A round takes 1.6 s without the slow worker, whose third maps would end after 2.1 s. */
+  @Test
+  void slowWorkerStartsNoMapThatItsThiefWouldEndSooner() {
+    ExactScenario scenario = createScenario(new StageHarness(12, 16, 4, 1), 16, 16);
+    scenario.useShardedJob(LARGE_SUM_BYTES, 1);
+    scenario.spec.putTuning("slices-per-thread", "16");
+    scenario.harness.setTaskDuration(
+        name -> Duration.ofMillis(name.equals("map") || name.equals("restore") ? 100 : 1));
+    scenario.harness.getProcess(3).setSlowdown(7);
+    scenario.startAttempt();
+    scenario.harness.runUntil(
+        () -> scenario.deliveries.stream().anyMatch(delivery -> delivery.message().hasUpdate()));
+    assertThat(Duration.ofNanos(scenario.harness.getSimulator().nanoTime()))
+        .isLessThan(Duration.ofMillis(1_900));
+    scenario.finishAndVerify();
+  }
+
+  @Test
   void streamsSparseSumsDuringTheMaps() {
     assertThat(runWithPadding(1 << 14).deliveries)
         .anyMatch(delivery -> delivery.message().getPartial().getStreamed());

@@ -17,6 +17,7 @@ final class SliceTimes {
   private double mapNanos;
   private double rebuildNanos;
   private int mapCount;
+  private boolean hasRestored;
 
   /** In units of a map, so that the estimate follows a change of speed as soon as the maps do. */
   private double publishCost;
@@ -49,6 +50,7 @@ final class SliceTimes {
 
   /** Records the first map after a move. A single stall at most doubles the sample. */
   void recordRestore(long nanos) {
+    hasRestored = true;
     if (!transfersWholeCache) {
       recordRebuild(nanos);
     } else if (mapNanos > 0) {
@@ -69,7 +71,7 @@ final class SliceTimes {
   }
 
   boolean isRestoreCostGuessed() {
-    return transfersWholeCache && restoreCost == 0;
+    return transfersWholeCache ? restoreCost == 0 : !hasRestored;
   }
 
   double getMapNanos() {

@@ -91,9 +91,14 @@ public final class SliceWorkload<M> implements Workload {
     return scheduler.getTimes().getMapNanos();
   }
 
+  /**
+   * Nothing bounds the time of a rebuild, so the first is worth its risk only for a larger gain.
+   */
   @Override
   public double estimateMovedNanosPerWork() {
-    return scheduler.estimateMovedNanos();
+    double nanos = scheduler.estimateMovedNanos();
+    boolean isRisky = isMoveCostGuessed() && !scheduler.getState().job().transfersWholeCache();
+    return isRisky && nanos > 0 ? nanos + (double) getMinGainNanos() : nanos;
   }
 
   @Override
@@ -109,8 +114,7 @@ public final class SliceWorkload<M> implements Workload {
   /** Points are mapped from blocks that this worker holds already, but their state needs memory. */
   @Override
   public double getAcceptableWork() {
-    boolean isGuess =
-        !scheduler.getState().isAbsolute() && scheduler.getTimes().isRestoreCostGuessed();
+    boolean isGuess = isMoveCostGuessed() && scheduler.getState().job().transfersWholeCache();
     return (double)
         Math.min(store.countSpareSlices(), isGuess ? executor.getThreadCount() : Long.MAX_VALUE);
   }
@@ -192,6 +196,10 @@ public final class SliceWorkload<M> implements Workload {
         .distinct()
         .forEach(partition -> control.recordReassignment(partition, previousOwner));
     scheduler.updatePendingSlices();
+  }
+
+  private boolean isMoveCostGuessed() {
+    return !scheduler.getState().isAbsolute() && scheduler.getTimes().isRestoreCostGuessed();
   }
 
   private boolean hasPaused() {

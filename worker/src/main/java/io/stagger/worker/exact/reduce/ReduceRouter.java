@@ -41,6 +41,13 @@ public final class ReduceRouter {
   private static final long MIN_THREAD_SHARD_BYTES = 512 << 10;
 
   private static final int CANDIDATES_PER_SPARE = 8;
+
+  /** A worker that is this much slower than its peers asks for no role. */
+  private static final double MAX_REDUCER_SLOWDOWN = 2;
+
+  /** The same if workers have several shards each, so that the others take only a few more. */
+  private static final double MAX_REDUCER_SLOWDOWN_WITH_SEVERAL_SHARDS = 1.6;
+
   private static final long MIN_LATE_TIMEOUT_NANOS = Duration.ofMillis(25).toNanos();
 
   private final EventLoop loop;
@@ -124,6 +131,14 @@ public final class ReduceRouter {
     return (placement.getBindingEpoch(worker) > 0
             && !joinedWriters.contains(placement.getBlockWriter(worker)))
         || (placement.isLeaving(worker) && avoidedWorkers.get(worker));
+  }
+
+  /** {@code slowdown} is a worker's time for a map over that of its peers. */
+  public boolean isTooSlowForRoles(double slowdown) {
+    return slowdown
+        > (groupFanout.shardCount() > groupFanout.candidates().size()
+            ? MAX_REDUCER_SLOWDOWN_WITH_SEVERAL_SHARDS
+            : MAX_REDUCER_SLOWDOWN);
   }
 
   /** Returns the workers of this worker's group and column, with itself. */
@@ -221,9 +236,9 @@ public final class ReduceRouter {
   }
 
   /**
-   * Returns the worker for each shard. Workers with the same suspicions agree on the result.
-   * Avoided workers lose their roles only while spares remain, because a second role would load a
-   * link more than a slow reducer delays it.
+   * Returns the worker for each shard. Workers with the same suspicions agree on the result. With
+   * one shard each, avoided workers lose their roles only while spares remain, because a second
+   * role would load a link more than a slow reducer delays it. With several, up to half of them do.
    */
   int[] assignRoles(Fanout fanout, boolean followsHints) {
     if (isRoot(fanout.firstRole()) && topology.getGroupCount() == 1) {
@@ -238,7 +253,7 @@ public final class ReduceRouter {
     pool.intStream().filter(this::isResponsive).forEach(selected::set);
     if (followsHints) {
       deselectWorkers(pool, selected, this::isExcluded, 1);
-      int minCount = shardCount > pool.size() ? countRoles(pool.size()) : shardCount;
+      int minCount = shardCount > pool.size() ? Math.ceilDiv(pool.size(), 2) : shardCount;
       deselectWorkers(pool, selected, avoidedWorkers::get, minCount);
     }
     int[] substitutes =
