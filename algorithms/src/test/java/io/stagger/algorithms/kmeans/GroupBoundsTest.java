@@ -67,6 +67,20 @@ class GroupBoundsTest {
     assertLabelsMatch(Arrays.copyOf(rows, 150), Arrays.copyOfRange(rows, 140, 4400), 6, random);
   }
 
+  /** With only AVX2, each panel has its own bounds, and these rows take two blocks of groups. */
+  @Test
+  void matchesReferenceWithSeveralBlocks() {
+    Random random = new Random(8);
+    float[][] rows = sampleRows(Distribution.GAUSSIAN, 4800, 192, random);
+    for (float[] row : rows) {
+      for (int index = 24; index < row.length; index++) {
+        row[index] *= 0.1f;
+      }
+    }
+
+    assertLabelsMatch(Arrays.copyOf(rows, 690), Arrays.copyOfRange(rows, 680, 4800), 7, random);
+  }
+
   private static void assertLabelsMatch(
       float[][] points, float[][] initial, int roundCount, Random random) {
     float[][] model = initial;

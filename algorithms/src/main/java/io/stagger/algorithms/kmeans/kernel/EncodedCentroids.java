@@ -42,6 +42,9 @@ public final class EncodedCentroids {
   final float[] remainderFactors;
   final float[] remainderResiduals;
 
+  /** Upper bounds on the norms of the digits of the trailing halves. Empty without halves. */
+  final float[] trailingNorms;
+
   /** Lower bounds, with a spare rounding margin. */
   final float[] squaredNorms;
 
@@ -94,7 +97,7 @@ public final class EncodedCentroids {
     digits =
         retired != null && retired.digits.byteSize() == digitBytes
             ? retired.digits
-            : Arena.ofAuto().allocate(digitBytes, 64);
+            : Arena.ofAuto().allocate(digitBytes, 128);
     floatWords = new int[multiplier instanceof VectorFloatMultiplier ? capacity * rowLength : 0];
     packedRows = new double[multiplier instanceof VectorPackedMultiplier ? capacity : 0][];
     remainderFactors = new float[capacity];
@@ -103,6 +106,9 @@ public final class EncodedCentroids {
     norms = new float[factors.length];
     residuals = new float[factors.length];
     squaredNorms = new float[factors.length];
+    boolean hasHalves =
+        multiplier instanceof VectorInt8Multiplier int8 && int8.getHalfKernels() != null;
+    trailingNorms = new float[hasHalves ? factors.length : 0];
   }
 
   /** Pads {@code wordCount} to pairs of vectors. */
@@ -157,6 +163,18 @@ public final class EncodedCentroids {
       for (int column = 0; column < count; column++) {
         copyColumn(panel, column, centroids[first + column]);
       }
+      if (prefixes != null && panel.prefix != null && prefixes.trailingNorms.length > 0) {
+        prefixes.copyTrailingNorms(panel.prefix, centroids, first, count);
+      }
+    }
+  }
+
+  private void copyTrailingNorms(Panel panel, int[] centroids, int fromIndex, int count) {
+    float[] columnNorms = new float[WIDTH];
+    VectorHalves.measureHalves(
+        panel, ((VectorInt8Multiplier) multiplier).getRowOffset(), new float[WIDTH], columnNorms);
+    for (int column = 0; column < count; column++) {
+      trailingNorms[centroids[fromIndex + column]] = columnNorms[column];
     }
   }
 
@@ -178,6 +196,9 @@ public final class EncodedCentroids {
     factors[centroid] = source.factors[centroid];
     norms[centroid] = source.norms[centroid];
     residuals[centroid] = source.residuals[centroid];
+    if (trailingNorms.length > 0) {
+      trailingNorms[centroid] = source.trailingNorms[centroid];
+    }
     if (prefixes != null) {
       prefixes.copyCentroid(Objects.requireNonNull(source.prefixes), centroid);
     }

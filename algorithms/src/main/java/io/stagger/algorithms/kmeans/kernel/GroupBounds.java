@@ -74,6 +74,11 @@ public final class GroupBounds {
     baseBits = 0;
   }
 
+  /** Returns whether no search has stored bounds since {@link #clear}. */
+  boolean isEmpty() {
+    return Arrays.stream(modelIds).allMatch(id -> id == NetDrifts.NO_MODEL);
+  }
+
   /** Sets the range of the levels, unless a search has done so since {@link #clear}. */
   public void chooseRangeIfEmpty(float typicalScore) {
     if (baseBits == 0) {

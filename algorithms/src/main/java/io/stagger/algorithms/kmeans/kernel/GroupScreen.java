@@ -28,7 +28,9 @@ public final class GroupScreen {
   }
 
   final RowBatch rows;
-  final ScoreBatch[] batches = new ScoreBatch[MAX_GROUP_ROW_COUNT / WIDTH];
+
+  /** Grows for the first block of a {@link PanelScreen}. */
+  ScoreBatch[] batches = new ScoreBatch[0];
 
   // For each slot of the GroupBounds: its growth and its drifts.
   final float[] growths = new float[GroupBounds.SLOT_COUNT];
@@ -36,7 +38,7 @@ public final class GroupScreen {
 
   float maxNorm;
 
-  private final float[] distanceLimits = new float[MAX_GROUP_ROW_COUNT];
+  final float[] distanceLimits = new float[PanelScreen.MAX_BLOCK_ROW_COUNT];
   private final int[] labels = new int[MAX_GROUP_ROW_COUNT + 1];
 
   /** 1 for the labels that {@link #screenLabels} has seen, and else 0. */
@@ -46,9 +48,11 @@ public final class GroupScreen {
   private boolean usesPrefixes;
   private boolean findsCandidates;
   private int survivorCount;
-  private Panel[] panels = new Panel[0];
+  Panel[] panels = new Panel[0];
   private final int dimensionCount;
+  private final PanelBuffer remainderBuffer;
   private @Nullable OverflowHandler overflowHandler;
+  private @Nullable PanelScreen panelScreen;
 
   /** During an overflow, the other panels still need the loaded {@link #rows}. */
   private @Nullable RowBatch overflowRows;
@@ -57,12 +61,28 @@ public final class GroupScreen {
     rows = new RowBatch(centroidCount, dimensionCount);
     this.dimensionCount = dimensionCount;
     isLabel = new byte[centroidCount];
-    PanelBuffer remainderBuffer = new PanelBuffer(Math.ceilDiv(dimensionCount, Integer.BYTES));
-    Arrays.setAll(batches, _ -> new ScoreBatch(rows, remainderBuffer, dimensionCount));
+    remainderBuffer = new PanelBuffer(Math.ceilDiv(dimensionCount, Integer.BYTES));
+    reserveBatches(MAX_GROUP_ROW_COUNT / WIDTH);
+  }
+
+  /** Makes room for {@code panelCount} panels. */
+  public void reserveBatches(int panelCount) {
+    for (int index = batches.length; index < panelCount; index++) {
+      batches = Arrays.copyOf(batches, index + 1);
+      batches[index] = new ScoreBatch(rows, remainderBuffer, dimensionCount);
+    }
   }
 
   public ScoreBatch getBatch(int panelIndex) {
     return batches[panelIndex];
+  }
+
+  /** Returns the screen for {@link PanelBounds}. */
+  public PanelScreen getPanelScreen() {
+    if (panelScreen == null) {
+      panelScreen = new PanelScreen(this, isLabel.length);
+    }
+    return panelScreen;
   }
 
   /** Without a handler, the caller must check {@link ScoreBatch#hasCapacity} for each screening. */
@@ -106,8 +126,13 @@ public final class GroupScreen {
 
   /** Screens the group's distinct {@link ScoreBatch#labels}, which gives the first thresholds. */
   public void screenLabels(EncodedCentroids centroids) {
+    screenLabels(centroids, 0, panels.length);
+  }
+
+  /** Screens the labels of a range of the panels, for those panels. */
+  void screenLabels(EncodedCentroids centroids, int fromPanel, int toPanel) {
     labelCount = 0;
-    for (int index = 0; index < panels.length; index++) {
+    for (int index = fromPanel; index < toPanel; index++) {
       for (int label : batches[index].labels) {
         labels[labelCount] = label;
         labelCount += isLabel[label] ^ 1;
@@ -122,7 +147,7 @@ public final class GroupScreen {
       int rowCount = Math.min(MAX_ROW_COUNT, labelCount - fromIndex);
       System.arraycopy(labels, fromIndex, rows.selected, 0, rowCount);
       multiplier.loadRows(centroids, rows, 0, rowCount);
-      for (int index = 0; index < panels.length; index++) {
+      for (int index = fromPanel; index < toPanel; index++) {
         ScoreBatch batch = batches[index];
         multiplier.multiplyRows(centroids, rows, 0, rowCount, batch.buffer, rows.productAddress);
         batch.reserveCandidates();
@@ -222,8 +247,7 @@ public final class GroupScreen {
     }
     int rowCount = panels.length * WIDTH;
     System.arraycopy(bounds.references, slot * rowCount, distanceLimits, 0, rowCount);
-    // A gap from a threshold above the reference less |x|^2 is a valid level of this slot.
-    limitThresholds(centroids, distanceLimits);
+    prepareRenewal(centroids);
     loadSlots(netDrifts, bounds, netDrifts::forecastEntries);
     int vectorCount = Math.ceilDiv(centroids.capacity, LANES);
     VectorBounds.findFailures(this, bounds, GroupBounds.NO_SLOT, centroids.capacity);
@@ -234,10 +258,16 @@ public final class GroupScreen {
       }
       count += Integer.bitCount(rows.failureMasks[vector]);
     }
-    findsCandidates = false;
     screenSelected(centroids, 0, vectorCount, count);
     VectorBounds.storeGaps(rows, bounds, slot, count);
     return count;
+  }
+
+  /** Takes the thresholds from {@link #distanceLimits}, which must be a slot's references. */
+  void prepareRenewal(EncodedCentroids centroids) {
+    // A gap from a threshold above the reference less |x|^2 is a valid level of this slot.
+    limitThresholds(centroids, distanceLimits);
+    findsCandidates = false;
   }
 
   private void recordRenewed(short[] renewedMasks) {
@@ -254,13 +284,18 @@ public final class GroupScreen {
     int rowCount = panels.length * WIDTH;
     for (int slot = 0; slot < GroupBounds.SLOT_COUNT; slot++) {
       int age = netDrifts.findAge(bounds.modelIds[slot]);
-      growths[slot] =
-          age < 0
-              ? Float.POSITIVE_INFINITY
-              : VectorScores.computeMaxRise(
-                  bounds.references, slot * rowCount, distanceLimits, rowCount);
+      growths[slot] = computeGrowth(bounds, age, slot * rowCount, 0, rowCount);
       drifts[slot] = entriesByAge.apply(Math.max(0, age));
     }
+  }
+
+  /** Returns the growth of a range of the rows, from references of a model that has {@code age}. */
+  float computeGrowth(
+      GroupBounds bounds, int age, int referenceOffset, int firstRow, int rowCount) {
+    return age < 0
+        ? Float.POSITIVE_INFINITY
+        : VectorScores.computeMaxRise(
+            bounds.references, referenceOffset, distanceLimits, firstRow, rowCount);
   }
 
   private int findFailures(
@@ -278,8 +313,7 @@ public final class GroupScreen {
   }
 
   /** Adds |x|^2 to each threshold, rounded up if {@code sign} is 1, and down if it is -1. */
-  private void computeDistanceLimits(
-      EncodedCentroids centroids, int sign, float[] limits, int offset) {
+  void computeDistanceLimits(EncodedCentroids centroids, int sign, float[] limits, int offset) {
     for (int index = 0; index < panels.length; index++) {
       VectorScores.addSquaredNorms(
           batches[index],
@@ -291,7 +325,7 @@ public final class GroupScreen {
     }
   }
 
-  private Panel getPrefix(int panelIndex) {
+  Panel getPrefix(int panelIndex) {
     return Objects.requireNonNull(panels[panelIndex].prefix);
   }
 
@@ -451,11 +485,18 @@ public final class GroupScreen {
   /** Screens the selected centroids {@code indexes[offset...]} as the spare batch. */
   private void screenWholeVectors(
       EncodedCentroids centroids, int panelIndex, int[] indexes, int offset, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      rows.selected[rows.spareIndex + row] = rows.selected[indexes[offset + row]];
+    }
+    screenSpareBatch(centroids, panelIndex, rowCount);
+  }
+
+  /** Multiplies the whole vectors of the ascending centroids from {@link RowBatch#spareIndex}. */
+  void screenSpareBatch(EncodedCentroids centroids, int panelIndex, int rowCount) {
     int spareIndex = rows.spareIndex;
     Panel panel = panels[panelIndex];
     for (int row = 0; row < rowCount; row++) {
-      int centroid = rows.selected[indexes[offset + row]];
-      rows.selected[spareIndex + row] = centroid;
+      int centroid = rows.selected[spareIndex + row];
       rows.factors[spareIndex + row] = centroids.factors[centroid];
       rows.bases[spareIndex + row] =
           centroids.computeBase(centroid, panel.maxNorm, panel.maxResidual);

@@ -3,6 +3,8 @@ package io.stagger.algorithms.kmeans.kernel;
 import static io.stagger.algorithms.kmeans.kernel.Multiplier.MAX_ROW_COUNT;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** oneDNN's kernels for rows of one length. Thread-safe. */
 final class Int8Kernels {
@@ -12,13 +14,23 @@ final class Int8Kernels {
   /** AMX kernels of fewer rows would need another configuration of the tiles. */
   private static final int MIN_ROW_COUNT = OneDnn.USES_TILES ? 32 : ROW_STEP;
 
+  private static final Map<Shape, Int8Kernels> KERNELS_BY_SHAPE = new ConcurrentHashMap<>();
+
   /** Kernel i multiplies at least {@code (i + 1) * ROW_STEP} rows. */
   private final long[] kernels = new long[MAX_ROW_COUNT / ROW_STEP];
 
   private final MemorySegment tileConfiguration;
 
-  Int8Kernels(int wordCount) {
-    long rowStride = (long) EncodedCentroids.getRowLength(wordCount) * Integer.BYTES;
+  private record Shape(int wordCount, int rowLength) {}
+
+  /** Returns the kernels for the first {@code wordCount} words of rows of {@code rowLength}. */
+  static Int8Kernels getKernels(int wordCount, int rowLength) {
+    return KERNELS_BY_SHAPE.computeIfAbsent(
+        new Shape(wordCount, rowLength), _ -> new Int8Kernels(wordCount, rowLength));
+  }
+
+  private Int8Kernels(int wordCount, int rowLength) {
+    long rowStride = (long) rowLength * Integer.BYTES;
     MemorySegment configuration = MemorySegment.NULL;
     for (int index = 0; index < kernels.length; index++) {
       int rowCount = Math.max(MIN_ROW_COUNT, (index + 1) * ROW_STEP);
@@ -48,11 +60,12 @@ final class Int8Kernels {
     }
   }
 
-  void multiplyRows(int rowCount, RowBatch rows, PanelBuffer panel, long productAddress) {
+  void multiplyRows(
+      int rowCount, RowBatch rows, long rowAddress, long panelAddress, long productAddress) {
     OneDnn.executeKernel(
         kernels[(rowCount - 1) / ROW_STEP],
-        rows.loadedAddress,
-        panel.address,
+        rowAddress,
+        panelAddress,
         productAddress,
         rows.workspaceAddress);
   }

@@ -29,7 +29,7 @@ public sealed interface Multiplier
     return new VectorFloatMultiplier(dimensionCount);
   }
 
-  /** Returns a multiplier of the same kind for another length of vectors. */
+  /** Returns a multiplier of the same kind for prefixes of {@code dimensionCount} values. */
   Multiplier withDimensionCount(int dimensionCount);
 
   /** Returns the number of words of an encoded vector. */
@@ -40,6 +40,14 @@ public sealed interface Multiplier
 
   /** Returns whether an encoded remainder would narrow the error of a product. */
   default boolean hasRemainder() {
+    return false;
+  }
+
+  /**
+   * Returns whether products are so slow that {@link PanelScreen} is faster than {@link
+   * GroupScreen}, and this CPU can run it.
+   */
+  default boolean prefersPanelBounds() {
     return false;
   }
 

@@ -97,10 +97,21 @@ public final class PanelEncoder {
 
   /** Spreads heavy dimensions, which would set the scale of digits, by a Hadamard transform. */
   void rotateColumns() {
+    rotateRange(0, origin.length);
+  }
+
+  /** Is {@link #rotateColumns} within each half of an even number of dimensions. */
+  void rotateHalves() {
+    rotateRange(0, origin.length / 2);
+    rotateRange(origin.length / 2, origin.length / 2);
+  }
+
+  private void rotateRange(int firstDimension, int dimensionCount) {
     // The transform needs a power of two. Two overlapping blocks cover any other dimension count.
-    int blockLength = Integer.highestOneBit(origin.length) * WIDTH;
-    int lastOffset = origin.length * WIDTH - blockLength;
-    for (int offset = 0; offset <= lastOffset; offset += Math.max(1, lastOffset)) {
+    int blockLength = Integer.highestOneBit(dimensionCount) * WIDTH;
+    int lastShift = dimensionCount * WIDTH - blockLength;
+    for (int shift = 0; shift <= lastShift; shift += Math.max(1, lastShift)) {
+      int offset = firstDimension * WIDTH + shift;
       VectorColumns.flipSigns(coordinates);
       int length = WIDTH;
       for (; 8 * length <= blockLength; length *= 8) {

@@ -26,7 +26,7 @@ final class VectorBounds {
   private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
 
   /** Lowers a level by at least 2^-20 of its value. */
-  private static final int SPARE_UNIT_COUNT = 32;
+  static final int SPARE_UNIT_COUNT = 32;
 
   private VectorBounds() {}
 

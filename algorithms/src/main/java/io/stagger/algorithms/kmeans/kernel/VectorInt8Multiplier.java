@@ -10,31 +10,47 @@ import static io.stagger.algorithms.kmeans.kernel.VectorShapes.ORDER;
 import static io.stagger.algorithms.kmeans.kernel.VectorShapes.VECTOR_BYTES;
 
 import java.lang.foreign.ValueLayout;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Multiplies in oneDNN. A word holds four 8-bit <em>digits</em>, and each vector has its own scale.
  * Rows must be unsigned, so their digits have an offset.
  */
 final class VectorInt8Multiplier implements Multiplier {
-  private static final Map<Integer, Int8Kernels> KERNELS_BY_WORD_COUNT = new ConcurrentHashMap<>();
-
   private final int wordCount;
   private final int maxRowDigit;
   private final Int8Kernels kernels;
 
+  /** Multiplies half of each row, for a {@link HalfScreen}. Only prefixes may have them. */
+  private final @Nullable Int8Kernels halfKernels;
+
   VectorInt8Multiplier(int dimensionCount, int maxRowDigit) {
+    this(dimensionCount, maxRowDigit, false);
+  }
+
+  private VectorInt8Multiplier(int dimensionCount, int maxRowDigit, boolean hasHalves) {
     this.maxRowDigit = maxRowDigit;
     wordCount = Int8Kernels.padWordCount(Math.ceilDiv(dimensionCount, Integer.BYTES));
-    kernels = KERNELS_BY_WORD_COUNT.computeIfAbsent(wordCount, Int8Kernels::new);
+    int rowLength = EncodedCentroids.getRowLength(wordCount);
+    kernels = Int8Kernels.getKernels(wordCount, rowLength);
+    halfKernels = hasHalves ? Int8Kernels.getKernels(wordCount / 2, rowLength) : null;
   }
 
   @Override
   public Multiplier withDimensionCount(int count) {
-    return new VectorInt8Multiplier(count, maxRowDigit);
+    return new VectorInt8Multiplier(count, maxRowDigit, prefersPanelBounds());
+  }
+
+  /** Returns null unless the two halves of each vector are rotated separately. */
+  @Nullable Int8Kernels getHalfKernels() {
+    return halfKernels;
+  }
+
+  /** Returns what is added to each digit of a row, to make it unsigned. */
+  int getRowOffset() {
+    return maxRowDigit + 1;
   }
 
   @Override
@@ -52,14 +68,24 @@ final class VectorInt8Multiplier implements Multiplier {
     return true;
   }
 
+  /** Rows have 7 bits exactly if oneDNN has neither VNNI nor AMX. */
+  @Override
+  public boolean prefersPanelBounds() {
+    return maxRowDigit < Byte.MAX_VALUE && LANES == Byte.SIZE;
+  }
+
   @Override
   public void encodeColumns(PanelEncoder source, boolean isRow, Panel target) {
-    source.rotateColumns();
+    if (halfKernels == null) {
+      source.rotateColumns();
+    } else {
+      source.rotateHalves();
+    }
     for (Panel panel = target; panel != null; panel = panel.remainder) {
       for (int column = 0; column < WIDTH; column += LANES) {
         computeScales(source.coordinates, column, isRow ? maxRowDigit : Byte.MAX_VALUE, panel);
         VectorColumns.quantizeColumns(
-            source.coordinates, column, Byte.SIZE, isRow, maxRowDigit + 1, panel);
+            source.coordinates, column, Byte.SIZE, isRow, getRowOffset(), panel);
       }
     }
   }
@@ -125,6 +151,6 @@ final class VectorInt8Multiplier implements Multiplier {
       int rowCount,
       PanelBuffer panel,
       long productAddress) {
-    kernels.multiplyRows(rowCount, rows, panel, productAddress);
+    kernels.multiplyRows(rowCount, rows, rows.loadedAddress, panel.address, productAddress);
   }
 }

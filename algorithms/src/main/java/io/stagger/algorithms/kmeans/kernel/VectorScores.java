@@ -190,16 +190,17 @@ final class VectorScores {
   }
 
   /**
-   * Returns the largest increase of any of {@code oldValues[offset...]}, with a spare margin of
+   * Returns the largest increase of any of {@code oldValues[oldOffset...]}, with a spare margin of
    * 2^-20.
    */
-  static float computeMaxRise(float[] oldValues, int offset, float[] newValues, int count) {
+  static float computeMaxRise(
+      float[] oldValues, int oldOffset, float[] newValues, int newOffset, int count) {
     // With their other bits flipped, negative floats compare as integers, which is much faster.
     IntVector ranks = IntVector.broadcast(INTS, Integer.MIN_VALUE);
     for (int column = 0; column < count; column += LANES) {
       IntVector bits =
-          FloatVector.fromArray(FLOATS, newValues, column)
-              .sub(FloatVector.fromArray(FLOATS, oldValues, offset + column))
+          FloatVector.fromArray(FLOATS, newValues, newOffset + column)
+              .sub(FloatVector.fromArray(FLOATS, oldValues, oldOffset + column))
               .reinterpretAsInts();
       ranks =
           bits.lanewise(VectorOperators.ASHR, 31)

@@ -114,6 +114,13 @@ public final class CacheBudget {
     return reference;
   }
 
+  /** Is {@link #admitEvictableCache} for a cache that must leave half of the budget to others. */
+  <T> SoftReference<T> admitOptionalCache(T cache, long byteCount) {
+    return usedBytes.get() + byteCount <= (maxBytes - nativeBytes.getAsLong()) / 2
+        ? admitEvictableCache(cache, byteCount)
+        : new SoftReference<>(null);
+  }
+
   private boolean reserveBytes(long byteCount, long minLimitBytes) {
     if (usedBytes.addAndGet(byteCount)
         <= Math.max(minLimitBytes, maxBytes - nativeBytes.getAsLong())) {

@@ -4,16 +4,22 @@ import static io.stagger.algorithms.kmeans.kernel.Panel.WIDTH;
 
 import io.stagger.algorithms.kmeans.centroids.Centroids;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
+import io.stagger.algorithms.kmeans.kernel.DistanceEstimator;
 import io.stagger.algorithms.kmeans.kernel.EncodedCentroids;
 import io.stagger.algorithms.kmeans.kernel.GroupBounds;
 import io.stagger.algorithms.kmeans.kernel.GroupScreen;
 import io.stagger.algorithms.kmeans.kernel.Multiplier;
+import io.stagger.algorithms.kmeans.kernel.NetDrifts;
 import io.stagger.algorithms.kmeans.kernel.Panel;
+import io.stagger.algorithms.kmeans.kernel.PanelBounds;
+import io.stagger.algorithms.kmeans.kernel.PanelScreen;
 import io.stagger.algorithms.kmeans.kernel.Projection;
 import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
 import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +34,11 @@ public final class PartitionSearch {
 
   /** If a larger share of the products of prefixes needs whole products, a search omits them. */
   private static final double MAX_SURVIVOR_SHARE = 0.5;
+
+  /**
+   * After a search with a smaller share of all scores, renewing panels would mostly test bounds.
+   */
+  private static final double MIN_RENEWED_PANEL_SHARE = 0.1;
 
   /** An unblocked distance costs as much as computing this many scores in float32, not in int8. */
   private static final int SCORES_PER_DISTANCE = 16;
@@ -60,8 +71,12 @@ public final class PartitionSearch {
   private Multiplier multiplier;
   private SoftReference<Panel[]> cachedPanels = new SoftReference<>(null);
   private SoftReference<@Nullable GroupBounds[]> cachedBounds = new SoftReference<>(null);
+  private SoftReference<@Nullable PanelBounds[]> cachedPanelBounds = new SoftReference<>(null);
   private boolean hasLabels;
   private boolean isSorted;
+
+  /** The share of all scores that the last search computed. */
+  private double lastShare;
 
   public PartitionSearch(PointRows rows, SearchContext context) {
     this(rows, context, true);
@@ -120,11 +135,12 @@ public final class PartitionSearch {
       index.getDrifts();
     }
     pass.prepareCaches(isPruned ? pruning : Pruning.OFF);
-    for (int group = 0; group < groupCount; group++) {
-      pass.searchGroup(group);
+    for (int group = 0; group < groupCount; ) {
+      group += pass.searchGroups(group);
       if (pass.isTooCoarse()) {
         multiplier = context.floatMultiplier;
         cachedPanels.clear();
+        cachedPanelBounds.clear();
         context.releaseScratch(scratch);
         context.releaseIndex(index);
         return updateLabels(modelId, centroids, pruning);
@@ -133,7 +149,8 @@ public final class PartitionSearch {
     hasLabels = true;
     context.releaseScratch(scratch);
     context.releaseIndex(index);
-    return (double) pass.scoreCount / order.length / centroids.getCount();
+    lastShare = (double) pass.scoreCount / order.length / centroids.getCount();
+    return lastShare;
   }
 
   /** Encodes the panels before the first search, if the context has sampled enough points. */
@@ -164,12 +181,18 @@ public final class PartitionSearch {
     if (bounds == null || cachedPanels.get() == null) {
       return 0;
     }
+    @Nullable PanelBounds[] panelBounds = cachedPanelBounds.get();
+    if (panelBounds != null && lastShare < MIN_RENEWED_PANEL_SHARE) {
+      return 0;
+    }
     CentroidIndex index = context.acquireIndex(modelId, centroids, true, rows);
     SearchScratch scratch = context.acquireScratch(rows);
     Pass pass = new Pass(index, scratch);
     pass.findPanels();
-    for (int group = 0; group < groupCount; group++) {
-      pass.renewGroup(group, bounds[group]);
+    pass.bounds = bounds;
+    pass.panelBounds = panelBounds;
+    for (int group = 0; group < groupCount; ) {
+      group += pass.renewGroups(group);
     }
     context.releaseScratch(scratch);
     context.releaseIndex(index);
@@ -232,6 +255,18 @@ public final class PartitionSearch {
     return cachedBounds.get();
   }
 
+  /** Returns null if they would not pay, or if the budget has no room for them. */
+  private @Nullable PanelBounds @Nullable [] findPanelBounds() {
+    if (cachedPanelBounds.get() == null
+        && multiplier.prefersPanelBounds()
+        && context.findProjection(multiplier) != null) {
+      cachedPanelBounds =
+          context.budget.admitOptionalCache(
+              new PanelBounds[groupCount], sumBoundBytes(PanelBounds::computeMemoryBytes));
+    }
+    return cachedPanelBounds.get();
+  }
+
   /** Returns the array for the cached panels, or null if the budget has no room for them. */
   private Panel @Nullable [] admitPanels(boolean encodesRemainders) {
     int panelCount = order.length / WIDTH;
@@ -277,6 +312,7 @@ public final class PartitionSearch {
     private Panel[] panels = new Panel[groupRowCount / WIDTH];
 
     private @Nullable GroupBounds @Nullable [] bounds;
+    private @Nullable PanelBounds @Nullable [] panelBounds;
     private boolean isPanelCacheAdmitted;
     private boolean hasPanels;
     private long scoreCount;
@@ -302,6 +338,11 @@ public final class PartitionSearch {
     void prepareCaches(Pruning pruning) {
       bounds = pruning == Pruning.OFF ? null : findBounds();
       findPanels();
+      if (bounds != null && isPanelCacheAdmitted) {
+        panelBounds = findPanelBounds();
+      } else {
+        cachedPanelBounds.clear();
+      }
       boolean isTiled = rows.getDimensionCount() <= RowOrder.MAX_TILED_DIMENSION_COUNT;
       boolean canSort = isTiled || (pruning != Pruning.UNSORTED && hasLabels);
       if (bounds == null || isSorted || !canSort || centroidCount <= 4 * Panel.MAX_WIDTH) {
@@ -327,7 +368,12 @@ public final class PartitionSearch {
     }
 
     private int countFailures(int group, GroupBounds groupBounds) {
-      loadGroup(group);
+      loadGroups(group, 1);
+      if (panelBounds != null) {
+        return screen
+            .getPanelScreen()
+            .countFailures(encoding, index.getDrifts(), findBlockBounds(group, 1).getFirst());
+      }
       screen.screenLabels(encoding);
       return screen.countFailures(encoding, index.getDrifts(), groupBounds);
     }
@@ -335,7 +381,7 @@ public final class PartitionSearch {
     private void sortByScore() {
       float[] scores = new float[order.length];
       for (int group = 0; group < groupCount; group++) {
-        loadGroup(group);
+        loadGroups(group, 1);
         screen.screenLabels(encoding);
         screen.copyThresholds(scores, group * groupRowCount);
       }
@@ -376,60 +422,133 @@ public final class PartitionSearch {
       return distanceCount > scoreCount / SCORES_PER_DISTANCE + freeCount && multiplier.isCoarse();
     }
 
-    void searchGroup(int group) {
-      Panel[] groupPanels = loadGroup(group);
+    /** Searches one group or one block from {@code firstGroup}. Returns the number of groups. */
+    int searchGroups(int firstGroup) {
+      int loadedCount = countLoadedGroups(firstGroup);
+      Panel[] loadedPanels = loadGroups(firstGroup, loadedCount);
       boolean usesPrefixes = loadPrefixesIfUseful();
       int count = centroidCount;
-      int firstIndex = group * groupRowCount;
+      int firstIndex = firstGroup * groupRowCount;
       hasOverflowed = false;
       screen.setOverflowHandler((panel, columns) -> {
         hasOverflowed = true;
         chooseLabels(screen.getBatch(panel), columns, firstIndex + panel * WIDTH);
       });
+      if (bounds != null && usesPrefixes && multiplier.prefersPanelBounds()) {
+        limitThresholdsToLabels(firstIndex, loadedPanels.length * WIDTH);
+      }
       if (bounds == null) {
         screen.screenRange(encoding, 0, centroidCount);
+      } else if (usesPanelBounds()) {
+        List<PanelBounds> block = findBlockBounds(firstGroup, loadedCount);
+        count = screen.getPanelScreen().screenFailures(encoding, index.getDrifts(), block);
       } else {
-        GroupBounds groupBounds = bounds[group];
-        if (groupBounds == null) {
-          groupBounds = createBounds(group);
-          bounds[group] = groupBounds;
-        }
-        groupBounds.chooseRangeIfEmpty(
-            screen.getMaxNorm() * screen.getMaxNorm() + index.medianSquaredNorm);
         screen.screenLabels(encoding);
-        count = screen.screenFailures(encoding, index.getDrifts(), groupBounds);
+        count = screen.screenFailures(encoding, index.getDrifts(), findUnrefinedBounds(firstGroup));
       }
       // The screen outlives this search, and must not keep its caches reachable.
       screen.setOverflowHandler(null);
-      recordProducts(group, count, usesPrefixes);
-      for (int panel = 0; panel < groupPanels.length; panel++) {
+      recordProducts(loadedPanels.length, count, usesPrefixes);
+      for (int panel = 0; panel < loadedPanels.length; panel++) {
         ScoreBatch batch = screen.getBatch(panel);
-        int columns = batch.findAmbiguousColumns(groupPanels[panel], encoding);
+        int columns = batch.findAmbiguousColumns(loadedPanels[panel], encoding);
         chooseLabels(batch, columns, firstIndex + panel * WIDTH);
       }
+      return loadedCount;
     }
 
-    void renewGroup(int group, @Nullable GroupBounds groupBounds) {
-      loadGroup(group);
+    /** Renews one group or one block from {@code firstGroup}. Returns the number of groups. */
+    int renewGroups(int firstGroup) {
+      int loadedCount = countLoadedGroups(firstGroup);
+      int panelCount = loadGroups(firstGroup, loadedCount).length;
       boolean usesPrefixes = loadPrefixesIfUseful();
-      if (groupBounds != null) {
-        int count = screen.renewExpiringBounds(encoding, index.getDrifts(), groupBounds);
-        recordProducts(group, count, usesPrefixes);
+      NetDrifts drifts = index.getDrifts();
+      int count =
+          usesPanelBounds()
+              ? screen
+                  .getPanelScreen()
+                  .renewExpiringBounds(encoding, drifts, findBlockBounds(firstGroup, loadedCount))
+              : screen.renewExpiringBounds(encoding, drifts, findUnrefinedBounds(firstGroup));
+      recordProducts(panelCount, count, usesPrefixes);
+      return loadedCount;
+    }
+
+    /** Float32 distances spare each gap the int8 error of its threshold. */
+    private void limitThresholdsToLabels(int firstIndex, int rowCount) {
+      DistanceEstimator estimator = context.estimator;
+      float[] limits = new float[rowCount];
+      for (int column = 0; column < rowCount; column++) {
+        int row = order[firstIndex + column];
+        rows.copyRow(row, scratch.point(), 0);
+        limits[column] =
+            estimator.computeUpperBound(
+                estimator.estimateDistance(
+                    scratch.point(), 0, index.centroids.getValues(), labels[row]));
       }
+      screen.limitThresholds(encoding, limits);
+    }
+
+    private int countLoadedGroups(int firstGroup) {
+      return usesPanelBounds()
+          ? Math.min(groupCount - firstGroup, PanelScreen.MAX_BLOCK_ROW_COUNT / groupRowCount)
+          : 1;
+    }
+
+    private boolean usesPanelBounds() {
+      return panelBounds != null && arePrefixesUseful();
+    }
+
+    /** Requires a loaded group, whose norms give new bounds their range. */
+    private GroupBounds findGroupBounds(int group) {
+      GroupBounds groupBounds = Objects.requireNonNull(bounds)[group];
+      if (groupBounds == null) {
+        groupBounds = createBounds(group);
+        bounds[group] = groupBounds;
+      }
+      groupBounds.chooseRangeIfEmpty(
+          screen.getMaxNorm() * screen.getMaxNorm() + index.medianSquaredNorm);
+      return groupBounds;
+    }
+
+    /** Returns bounds that the caller may change without regard to surpluses. */
+    private GroupBounds findUnrefinedBounds(int group) {
+      if (panelBounds != null) {
+        panelBounds[group] = null;
+      }
+      return findGroupBounds(group);
+    }
+
+    private List<PanelBounds> findBlockBounds(int firstGroup, int count) {
+      List<PanelBounds> block = new ArrayList<>();
+      for (int group = firstGroup; group < firstGroup + count; group++) {
+        GroupBounds groupBounds = findGroupBounds(group);
+        PanelBounds refined = Objects.requireNonNull(panelBounds)[group];
+        if (refined == null) {
+          refined = new PanelBounds(groupBounds, getRowCount(group));
+          panelBounds[group] = refined;
+        }
+        refined.attachTo(groupBounds);
+        block.add(refined);
+      }
+      return block;
+    }
+
+    private boolean arePrefixesUseful() {
+      return projection != null && survivorCount <= MAX_SURVIVOR_SHARE * prefixCount;
     }
 
     private boolean loadPrefixesIfUseful() {
-      if (projection == null || survivorCount > MAX_SURVIVOR_SHARE * prefixCount) {
+      if (!arePrefixesUseful()) {
         return false;
       }
-      screen.loadPrefixes(projection);
+      screen.loadPrefixes(Objects.requireNonNull(projection));
       return true;
     }
 
-    private void recordProducts(int group, int multipliedCount, boolean usesPrefixes) {
-      prefixCount += usesPrefixes ? (long) multipliedCount * (getRowCount(group) / WIDTH) : 0;
+    private void recordProducts(int panelCount, int multipliedCount, boolean usesPrefixes) {
+      prefixCount += usesPrefixes ? (long) multipliedCount * panelCount : 0;
       survivorCount += screen.getSurvivorCount();
-      scoreCount += (long) multipliedCount * getRowCount(group);
+      scoreCount += (long) multipliedCount * panelCount * WIDTH;
     }
 
     private void chooseLabels(ScoreBatch batch, int columns, int firstIndex) {
@@ -453,11 +572,13 @@ public final class PartitionSearch {
       return distance < labelDistance ? centroid : labels[row];
     }
 
-    /** Puts the panels and labels of {@code group} in the screen, and returns the panels. */
-    private Panel[] loadGroup(int group) {
-      Panel[] groupPanels = new Panel[getRowCount(group) / WIDTH];
+    /** Puts the panels and labels of {@code count} groups in the screen, and returns the panels. */
+    private Panel[] loadGroups(int firstGroup, int count) {
+      int rowCount = Math.min(count * groupRowCount, order.length - firstGroup * groupRowCount);
+      Panel[] groupPanels = new Panel[rowCount / WIDTH];
+      screen.reserveBatches(groupPanels.length);
       for (int panel = 0; panel < groupPanels.length; panel++) {
-        int firstIndex = group * groupRowCount + panel * WIDTH;
+        int firstIndex = firstGroup * groupRowCount + panel * WIDTH;
         groupPanels[panel] = loadPanel(firstIndex);
         int[] batchLabels = screen.getBatch(panel).labels;
         for (int column = 0; column < WIDTH; column++) {
