@@ -49,18 +49,13 @@ public final class DegradedWorkerPolicy {
   /** A heartbeat is overdue by 200 ms. */
   private static final long SILENT_TICKS = 7;
 
-  /**
-   * A worker that never answers may be behind a cut, of which only one side must go. The detector
-   * of cuts decides that within this time.
-   */
-  private static final long CUT_DETECTION_TICKS = 100;
-
   private final Term term;
   private final WorkerTable workers;
   private final WorkerExclusions exclusions;
   private final LinkTests tests;
   private final Readmission readmission;
   private final Map<Long, WaitHistory> histories = new HashMap<>();
+  private final Set<WorkerInfo> testedSuspects = new HashSet<>();
   private long tick;
 
   public DegradedWorkerPolicy(Term term) {
@@ -179,10 +174,14 @@ public final class DegradedWorkerPolicy {
       WaitHistory history = getHistory(worker.getIncarnation());
       long hostBytes = Objects.requireNonNull(bytesByHost.get(worker.getHost()));
       double waitedSeconds = episode.waitedTicks() * TICK_SECONDS;
+      if (!history.hasAnsweredLate()) {
+        testLatePeer(worker, history);
+      }
       if (episode.excessTicks() >= limitTicks
           && history.isAwaited(tick)
-          && (history.hasAnsweredLate() || episode.waitedTicks() >= CUT_DETECTION_TICKS)
-          && waitedSeconds > explainWaitSeconds(history, episode, hostBytes)) {
+          && history.hasAnsweredLate()
+          && waitedSeconds - history.countWaitsSinceHeartbeat() * TICK_SECONDS
+              > explainWaitSeconds(history, episode, hostBytes)) {
         exclusions.excludeWorkers(
             List.of(worker),
             String.format(
@@ -191,6 +190,27 @@ public final class DegradedWorkerPolicy {
         history.clearWaits(tick);
       }
     });
+  }
+
+  /**
+   * A worker whose echoes get no reply is behind a cut, of which only one side must go, or behind a
+   * long queue. A link test passes the queue of a stage, since it uses another connection.
+   */
+  private void testLatePeer(WorkerInfo suspect, WaitHistory history) {
+    List<Long> latePeers = history.listLatePeers();
+    WorkerRecord tester =
+        latePeers.isEmpty()
+            ? null
+            : workers.findIncarnation(latePeers.get((int) (tick % latePeers.size())));
+    if (tester != null && testedSuspects.add(suspect)) {
+      tests.measureRate(
+          tester.getInfo(),
+          suspect,
+          rate -> {
+            testedSuspects.remove(suspect);
+            history.recordLatePeer(tester.getInfo().getIncarnation(), rate > 0, tick);
+          });
+    }
   }
 
   /** Returns the wait that a healthy worker could have caused with the same load. */

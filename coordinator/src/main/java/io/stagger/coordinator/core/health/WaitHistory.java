@@ -130,6 +130,11 @@ final class WaitHistory {
     earlierEpisode = new Episode(0, 0, tick, getCounters());
   }
 
+  /** Counts the waited ticks since the last heartbeat, whose load is not known yet. */
+  int countWaitsSinceHeartbeat() {
+    return intervals.getLast().waitedTicks.size();
+  }
+
   /** Counts the recent ticks in which any peer has waited. */
   int countRecentWaits() {
     return intervals.stream().mapToInt(interval -> interval.firstPeerByTick.size()).sum();
