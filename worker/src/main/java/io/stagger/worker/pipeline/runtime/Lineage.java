@@ -89,7 +89,10 @@ final class Lineage {
     }
   }
 
-  /** Returns the last phase, those that it reads, and those with an output that none has read. */
+  /**
+   * Returns the last phase and those with needed tasks, those that they read, and those with an
+   * output that none has read.
+   */
   BitSet findLivePhases() {
     while (inputsByPhase.size() < phases.size()) {
       Phase phase = chain.getPhase(inputsByPhase.size());
@@ -101,8 +104,12 @@ final class Lineage {
               .collect(Collectors.toSet()));
     }
     BitSet livePhases = new BitSet();
-    livePhases.set(phases.size() - 1);
-    inputsByPhase.getLast().forEach(id -> livePhases.set(chain.findPhase(id.phase())));
+    for (int index = 0; index < phases.size(); index++) {
+      if (index == phases.size() - 1 || !neededTasks.get(index).isEmpty()) {
+        livePhases.set(index);
+        inputsByPhase.get(index).forEach(id -> livePhases.set(chain.findPhase(id.phase())));
+      }
+    }
     List<BitSet> readOutputs = phases.stream().map(_ -> new BitSet()).toList();
     inputsByPhase.stream()
         .flatMap(Set::stream)

@@ -11,17 +11,24 @@ import io.stagger.worker.runtime.TaskExecutor;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes this worker the second holder of the outputs of tasks, one task at a time. */
+/**
+ * Makes this worker the second holder of the outputs of tasks. Most are small, so it fetches them
+ * in batches: a round trip for each would not repair one loss before the next.
+ */
 final class OutputCopier {
   private static final Logger LOG = LoggerFactory.getLogger(OutputCopier.class);
 
-  private record Copy(TaskKey key, CopyOrder order, List<InputRange> ranges, InputBatch batch) {}
+  private static final long MAX_BATCH_BYTES = 4 << 20;
+
+  private record Copy(TaskKey key, CopyOrder order, List<InputRange> ranges) {}
 
   private final TaskExecutor executor;
   private final StepChain chain;
@@ -29,8 +36,12 @@ final class OutputCopier {
   private final InputFetcher fetcher;
   private final Consumer<TaskReport> onCopied;
   private final Consumer<TaskKey> onDropped;
-  private final SequencedMap<TaskKey, CopyOrder> orders = new LinkedHashMap<>();
-  private @Nullable Copy fetching;
+  private final Map<TaskKey, CopyOrder> orders = new LinkedHashMap<>();
+
+  /** The copies that {@link #batch} fetches. */
+  private final Map<TaskKey, Copy> fetchedCopies = new LinkedHashMap<>();
+
+  private @Nullable InputBatch batch;
   private boolean isWriting;
 
   OutputCopier(
@@ -49,61 +60,81 @@ final class OutputCopier {
   }
 
   void applyOrders(Orders message) {
-    message.getCancelledCopiesList().forEach(task -> cancelCopy(TaskKey.of(task)));
+    cancelCopies(message.getCancelledCopiesList().stream().map(TaskKey::of).toList());
     message.getCopiesList().forEach(order -> orders.put(TaskKey.of(order.getReport()), order));
   }
 
   void cancelCopies() {
     orders.clear();
-    if (fetching != null) {
-      cancelCopy(fetching.key);
-    }
+    cancelCopies(List.copyOf(fetchedCopies.keySet()));
   }
 
   void advanceCopies() {
-    if (fetching == null
-        && !isWriting
-        && !orders.isEmpty()
-        && orders.firstEntry().getKey().phase() < chain.getStepCount()) {
-      var next = orders.pollFirstEntry();
-      TaskKey key = next.getKey();
-      List<InputRange> ranges =
-          next.getValue().getOutputsList().stream()
-              .map(output ->
-                  InputRange.ofTask(chain.getPhase(key.phase()).getName(), output, key.task()))
-              .toList();
-      fetching = new Copy(key, next.getValue(), ranges, new InputBatch(ranges, chain));
-      fetcher.addBatch(fetching.batch);
+    if (batch == null && !isWriting) {
+      startBatch();
     }
-    Copy copy = fetching;
-    if (copy != null && copy.batch.isComplete()) {
-      fetcher.removeBatch(copy.batch);
-      fetching = null;
+    InputBatch fetched = batch;
+    if (fetched != null && fetched.isComplete()) {
+      List<Copy> copies = List.copyOf(fetchedCopies.values());
+      fetcher.removeBatch(fetched);
+      fetchedCopies.clear();
+      batch = null;
       isWriting = true;
       executor.runBlocking(
-          () -> tryWriteCopy(copy),
-          isWritten -> {
+          () ->
+              copies.stream()
+                  .collect(Collectors.partitioningBy(copy -> tryWriteCopy(copy, fetched))),
+          copiesBySuccess -> {
             isWriting = false;
-            if (isWritten) {
-              onCopied.accept(copy.order.getReport());
-            } else {
-              onDropped.accept(copy.key);
-            }
+            copiesBySuccess
+                .getOrDefault(true, List.of())
+                .forEach(copy -> onCopied.accept(copy.order.getReport()));
+            copiesBySuccess
+                .getOrDefault(false, List.of())
+                .forEach(copy -> onDropped.accept(copy.key));
             advanceCopies();
           });
     }
   }
 
-  private void cancelCopy(TaskKey key) {
-    orders.remove(key);
-    if (fetching != null && fetching.key.equals(key)) {
-      fetcher.removeBatch(fetching.batch);
-      fetching = null;
+  private void startBatch() {
+    long byteCount = 0;
+    for (CopyOrder order : orders.values()) {
+      TaskKey key = TaskKey.of(order.getReport());
+      byteCount +=
+          order.getReport().getOutputsList().stream().mapToLong(PhaseOutputs::sumBytes).sum();
+      if (key.phase() >= chain.getStepCount()
+          || (byteCount > MAX_BATCH_BYTES && !fetchedCopies.isEmpty())) {
+        break;
+      }
+      String phase = chain.getPhase(key.phase()).getName();
+      List<InputRange> ranges =
+          order.getOutputsList().stream()
+              .map(output -> InputRange.ofTask(phase, output, key.task()))
+              .toList();
+      fetchedCopies.put(key, new Copy(key, order, ranges));
+    }
+    if (!fetchedCopies.isEmpty()) {
+      fetchedCopies.keySet().forEach(orders::remove);
+      batch = new InputBatch(streamFetchedRanges().toList(), chain);
+      fetcher.addBatch(batch);
     }
   }
 
+  private void cancelCopies(List<TaskKey> keys) {
+    keys.forEach(orders::remove);
+    keys.forEach(fetchedCopies::remove);
+    if (batch != null && !keys.isEmpty()) {
+      batch.retainRanges(streamFetchedRanges());
+    }
+  }
+
+  private Stream<InputRange> streamFetchedRanges() {
+    return fetchedCopies.values().stream().flatMap(copy -> copy.ranges.stream());
+  }
+
   /** A copy only saves time, so it is dropped if it fails or might fill the disk. */
-  private boolean tryWriteCopy(Copy copy) {
+  private boolean tryWriteCopy(Copy copy, InputBatch fetched) {
     try (OutputWriter writer = store.createWriter(copy.key.phase(), copy.key.task())) {
       if (!store.hasSpareSpace()) {
         return false;
@@ -114,7 +145,7 @@ final class OutputCopier {
         }
       }
       for (InputRange range : copy.ranges) {
-        for (Piece piece : copy.batch.collectPieces(range, store)) {
+        for (Piece piece : fetched.collectPieces(range, store)) {
           writer.writePiece(
               range.output(), piece.partition(), piece.bytes(), piece.offset(), piece.length());
         }

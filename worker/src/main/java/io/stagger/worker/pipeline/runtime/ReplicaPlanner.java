@@ -47,9 +47,12 @@ final class ReplicaPlanner {
     return wasLimited;
   }
 
-  /** Returns whether the outputs of {@code slot} get copies. */
-  boolean coversSlot(int slot) {
-    return copiesAllOutputs || topology.getPlacement().isLeaving(slot);
+  /**
+   * Returns whether the outputs of {@code phase} on {@code slot} get copies. Those of the first
+   * phase need no other task, and are repeated for less than it costs to keep two copies of all.
+   */
+  boolean coversOutputs(int phase, int slot) {
+    return (copiesAllOutputs && phase > 0) || topology.getPlacement().isLeaving(slot);
   }
 
   void onCopied(TaskKey key, SlotQueue target) {
@@ -66,10 +69,11 @@ final class ReplicaPlanner {
 
   /**
    * Returns whether the end of {@code phase} must wait for the copies of its outputs, because it
-   * releases inputs. One lost output could then need all tasks of all earlier phases again.
+   * releases inputs or ends their repair. One lost output could then need all tasks of all earlier
+   * phases again.
    */
   boolean delaysEnd(int phase) {
-    return lineage.releasesOutputs(phase)
+    return ((copiesAllOutputs && phase > 0) || lineage.releasesOutputs(phase))
         && pendingCopies.keySet().stream()
             .anyMatch(key -> key.phase() == phase && !droppedCopies.contains(key));
   }
@@ -77,7 +81,8 @@ final class ReplicaPlanner {
   /** Cancels the copies that cannot end or have no use, and orders those that are missing. */
   void reviewCopies(List<SlotQueue> usable) {
     if (pendingCopies.isEmpty()
-        && IntStream.range(0, topology.getWorkerCount()).noneMatch(this::coversSlot)) {
+        && IntStream.range(0, topology.getWorkerCount())
+            .noneMatch(slot -> coversOutputs(lineage.getPhaseCount() - 1, slot))) {
       return;
     }
     livePhases = lineage.findLivePhases();
@@ -135,6 +140,6 @@ final class ReplicaPlanner {
     PhaseOutputs outputs = lineage.getOutputs(key.phase());
     return livePhases.get(key.phase())
         && outputs.hasSingleHolder(key.task())
-        && coversSlot(outputs.getSlot(key.task()));
+        && coversOutputs(key.phase(), outputs.getSlot(key.task()));
   }
 }

@@ -241,7 +241,7 @@ final class Scheduler {
       queueIndex.listQueues(key).forEach(other -> other.cancelTask(key, nowNanos));
       lineage.addReport(report, queue.slot);
       unassignedTasks.remove(key);
-      if (replicas.coversSlot(queue.slot)) {
+      if (replicas.coversOutputs(key.phase(), queue.slot)) {
         replicas.orderCopy(key, listUsableQueues());
       }
       // A holder may have been lost during the write.

@@ -123,6 +123,25 @@ class PipelineRuntimeTest {
     churn.verifyResult();
   }
 
+  /** A round trip for each copy would take longer than the time between two deaths. */
+  @Test
+  void endsAlthoughDeathsAreCloserThanTheRoundTripsOfAllCopies() {
+    int workerCount = 7;
+    PipelineScenario churn = new PipelineScenario(1, workerCount, 1, 16, 40 * workerCount);
+    churn.harness.setTaskDuration(_ -> Duration.ofMillis(10));
+    churn.harness.getNetwork().setDelay(Duration.ofMillis(20), Duration.ofMillis(40));
+    churn.startPipeline();
+
+    for (int count = 0; count < 20 && !churn.harness.isFinished(); count++) {
+      churn.runFor(Duration.ofMillis(1500));
+      churn.harness.killWorker(count % workerCount);
+      churn.harness.bindWorker(count % workerCount);
+    }
+
+    assertThat(churn.harness.isFinished()).isTrue();
+    churn.verifyResult();
+  }
+
   @Test
   void theSchedulerOfManyWorkersRunsOnlyTheSplitsThatNoOtherCanRead() {
     int workerCount = 102;
