@@ -5,7 +5,7 @@
 - **Symptom:** If the holders returned after the restore, a second read had the first run's values. If they returned before it, the result, or a new job on the dataset, gave `DATA_LOST`.
 - **Cause:** A recomputation gives the result or dataset new blocks, and releases the old ones. Only the metadata recorded that.
 - **Fix:** A restore never undoes a replacement. After the replacement is committed, the leader stores the new manifest as an ordinary block. Until then the old blocks stay, and nobody reads the new result. The block's id has the job, the length and the checksum, so restored metadata recognizes it in a registration's inventory, reads it and repeats the replacement. The workers have no new format or message, and repair and garbage collection apply as to any block.
-- **Cost:** One block and one log entry for each recomputation, and a second registration of all workers after such a restore. While two or more failure domains have not reported since a restore, they may hold both copies of that block, so a graph result that was not exported before the backup cannot be read.
+- **Cost:** One block with three copies and one log entry for each recomputation, and a second registration of all workers after such a restore. While two or more failure domains have not reported since a restore, they may hold both copies of that block, so a graph result that was not exported before the backup cannot be read.
 - **Test:** `RecomputeRestoreScenarioTest`. Three of its tests were expected to fail.
 - **Limits:** A job that was still running in the backup resumes, as before. After an undeclared restore, a read can precede the report.
 

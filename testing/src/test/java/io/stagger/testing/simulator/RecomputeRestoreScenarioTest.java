@@ -89,11 +89,13 @@ class RecomputeRestoreScenarioTest extends RecomputeScenario {
   }
 
   @Test
-  void theManifestBlockIsFreedWithItsResult() {
+  void theManifestBlockHasTheCopiesAndTheLifetimeOfItsResult() {
     String jobId = submitJob(workload.createSpec());
     awaitEnd(jobId);
     recomputeResult(jobId);
     BlockId block = ReplacementTable.getManifestBlock(getReplacement()).getId();
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.findLeader().getState().getBlocks().listLiveHolders(block)).hasSize(3);
 
     client.call(service -> service.deleteJob(jobId));
 

@@ -4,6 +4,7 @@ import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.ReplacementRecord.Phase;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.Manifest;
@@ -53,12 +54,18 @@ final class CopyGoals {
     for (JobRecord job : state.getJobs().listJobs()) {
       if (job.hasLastRound()) {
         resultsByJobId.put(job.getId(), job.getLastRound());
-        // A recomputation gives a job another result. An unchanged one is the same object.
-        if (!releasedResults.remove(job.getId(), job.getLastRound())) {
-          addResult(job.getLastRound(), 1, onChange);
-        }
       }
     }
+    // A restore finds a recomputed result only through its manifest block.
+    state.getReplacements().listRecords().stream()
+        .filter(record -> record.getPhase() == Phase.PHASE_STORED)
+        .forEach(record -> resultsByJobId.put(record.getJobId() + " manifest", record.getPinned()));
+    resultsByJobId.forEach((key, result) -> {
+      // A recomputation gives a job another result. An unchanged one is the same object.
+      if (!releasedResults.remove(key, result)) {
+        addResult(result, 1, onChange);
+      }
+    });
     releasedResults.values().forEach(result -> addResult(result, -1, onChange));
   }
 
