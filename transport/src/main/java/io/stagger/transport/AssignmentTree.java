@@ -46,11 +46,7 @@ public final class AssignmentTree {
       Network network, WorkerInfo target, List<WorkerInfo> children, ByteBuffer assignment) {
     AssignmentDelivery.Builder delivery = AssignmentDelivery.newBuilder();
     for (WorkerInfo child : children) {
-      delivery.addDescendants(
-          WorkerInfo.newBuilder()
-              .setHost(child.getHost())
-              .setPort(child.getPort())
-              .setIncarnation(child.getIncarnation()));
+      delivery.addDescendants(Peer.of(child).toWorkerInfo());
     }
     byte[] header = LeaderMessage.newBuilder().setAssignment(delivery).build().toByteArray();
     network.send(Peer.of(target), Service.CONTROL, header, assignment);

@@ -12,4 +12,9 @@ public record Peer(String host, int port, long incarnation) {
   public static Peer of(WorkerInfo worker) {
     return new Peer(worker.getHost(), worker.getPort(), worker.getIncarnation());
   }
+
+  /** The inverse of {@link #of}, which leaves the other fields unset. */
+  public WorkerInfo toWorkerInfo() {
+    return WorkerInfo.newBuilder().setHost(host).setPort(port).setIncarnation(incarnation).build();
+  }
 }

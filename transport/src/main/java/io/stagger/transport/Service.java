@@ -7,5 +7,7 @@ public enum Service {
   /** Messages between the members of a stage attempt. */
   STAGE,
   /** Block transfers. */
-  STORAGE
+  STORAGE,
+  /** The messages of the other services that a {@link RelayingNetwork} sends around a cut. */
+  RELAY
 }

@@ -329,9 +329,14 @@ final class AttemptTransitions {
     return owners;
   }
 
-  /** A removed member may be unreachable, or may never have written its part of a layout. */
+  /** A removed member serves its committed blocks, but may never write its part of a layout. */
   private boolean isReadable(Manifest manifest, JobStage stage) {
-    return isReadable(manifest, Set.copyOf(stage.getAttempt().getRemovedIncarnationsList()));
+    boolean isCommitted =
+        manifest.getEntriesList().stream()
+            .allMatch(entry -> state.getBlocks().isReferenced(entry.getBlock().getId()));
+    return isReadable(
+        manifest,
+        isCommitted ? Set.of() : Set.copyOf(stage.getAttempt().getRemovedIncarnationsList()));
   }
 
   private boolean isReadable(Manifest manifest, Set<Long> excluded) {

@@ -14,6 +14,7 @@ import io.stagger.storage.replication.ReplicatedBlockStore;
 import io.stagger.testing.disk.SimulatedDisk;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
+import io.stagger.transport.RelayingNetwork;
 import io.stagger.transport.proto.HaltReport;
 import io.stagger.transport.proto.MountTable;
 import io.stagger.transport.runtime.TaskPool;
@@ -365,7 +366,8 @@ final class SimulatedCluster {
     @Override
     void startNode(Network transport) {
       SimulatedProcess loop = getProcess();
-      var waitMeter = new WaitMeter(loop, CpuClock.NONE::getThreadNanos, transport);
+      var relays = new RelayingNetwork(transport);
+      var waitMeter = new WaitMeter(loop, CpuClock.NONE::getThreadNanos, relays);
       Network endpoint = waitMeter.getNetwork();
       WorkerEnvironment environment =
           new WorkerEnvironment(
@@ -401,6 +403,7 @@ final class SimulatedCluster {
                   isEphemeral),
               new ObservedHistory(disk, loop.createTaskPool(1)),
               waitMeter,
+              relays,
               stageFactory,
               _ -> loop.kill());
       node.setPreviousHalt(haltReport);

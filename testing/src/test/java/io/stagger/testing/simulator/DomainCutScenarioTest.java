@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.formats.location.FileCount;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.testing.simulator.SimulatedCluster.CoordinatorSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.JobSpec;
+import io.stagger.transport.proto.StageKind;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -135,6 +137,33 @@ class DomainCutScenarioTest extends CutScenario {
     }
 
     search.checkExportedResult(output);
+  }
+
+  /** Without either side, some shards could be missing. */
+  @CartesianTest
+  void importOfMachineLocalFilesCompletesOverRelays(@CartesianTest.Enum Algorithm algorithm) {
+    startDomains(4, 4, 2, 2);
+    JobSpec.Builder spec = createSpec(getWorkload(algorithm));
+    Path file = Path.of(spec.getInput().getLocation());
+    cluster.addLocalDirectory(file.getParent().toString());
+    spec.getInputBuilder()
+        .setLocation(file.getParent().toString())
+        .putOptions(FileCount.OPTION, "any");
+    simulator.runFor(Duration.ofSeconds(1));
+    cutFirstDomains();
+
+    String jobId = submitJob(spec);
+    runUntil(() -> getLastStage(jobId).hasDurableInput());
+
+    assertThat(
+            committedEntries.reversed().stream()
+                .map(LogEntry::getStartAttempt)
+                .filter(start -> start.getKind() == StageKind.STAGE_KIND_IMPORT)
+                .findFirst()
+                .orElseThrow()
+                .getExcludedIncarnationsList())
+        .isEmpty();
+    assertCompletes(jobId, getWorkload(algorithm));
   }
 
   @Test

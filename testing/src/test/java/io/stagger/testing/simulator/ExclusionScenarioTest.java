@@ -6,10 +6,14 @@ import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
+import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.JobSpec;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -132,6 +136,47 @@ class ExclusionScenarioTest extends CutScenario {
     return BlockTable.listBlockIds(getLastStage(jobId).getSource()).stream()
         .anyMatch(block ->
             blocks.listLiveHolders(block).stream().map(this::getWorker).allMatch(side::contains));
+  }
+
+  /** The client uploads its file after this failure. */
+  @Test
+  void invisibleInputIsReportedDuringACut(@TempDir Path directory) {
+    startDomains(3, 3, 3);
+    cutFirstDomains();
+    JobSpec.Builder spec = createSpec(workload).setDeadlineMillis(LIMIT.toMillis());
+    spec.getInputBuilder().setLocation(directory.resolve("absent.tsv").toString());
+
+    assertThat(awaitEnd(submitJob(spec)).getFailure().getKind())
+        .isEqualTo(FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE);
+  }
+
+  /** A host that is down could have the input too, and the job would wait two minutes for it. */
+  @Test
+  void invisibleInputIsReportedAlthoughAWorkerReachesNoPeer(@TempDir Path directory) {
+    startDomains(3, 3, 3);
+    cutBothWays(cluster.listWorkers().subList(0, 1), cluster.listWorkers().subList(1, 9));
+    JobSpec.Builder spec = createSpec(workload).setDeadlineMillis(180_000);
+    spec.getInputBuilder().setLocation(directory.resolve("absent.tsv").toString());
+
+    assertThat(awaitEnd(submitJob(spec)).getFailure().getKind())
+        .isEqualTo(FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE);
+  }
+
+  @Test
+  void lossOfAnotherHolderBringsNoExcludedWorkerBack() {
+    startDomains(3, 3, 3, 3);
+    String jobId = startIteration(createSpec(workload).putTuning("group-size", "12"));
+    setComputeSlowdown(3_000);
+    cutFirstDomains();
+    runUntil(() -> !listRemovedWorkers().isEmpty());
+
+    domains.get(2).forEach(WorkerSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(20));
+    setComputeSlowdown(1);
+
+    assertThat(assertCompletesWithin(LIMIT, jobId).getStages(1).getAttemptCount()).isEqualTo(1);
+    assertThat(committedEntries).filteredOn(LogEntry::hasRemoveMembers).hasSize(1);
+    workload.checkFinalResult(client.readRound(jobId, false));
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.stagger.formats.output.OutputGenerations;
 import io.stagger.transport.AssignmentTree;
 import io.stagger.transport.DeflatedMessages;
 import io.stagger.transport.Peer;
+import io.stagger.transport.RelayingNetwork;
 import io.stagger.transport.Service;
 import io.stagger.transport.proto.AssignmentDelivery;
 import io.stagger.transport.proto.BlockRef;
@@ -68,6 +69,7 @@ public final class WorkerNode {
   private final Consumer<Throwable> onFatalError;
   private final ObservedHistory history;
   private final WaitMeter waitMeter;
+  private final RelayingNetwork relays;
   private final LeaderConnection leader;
   private final BlockMaintenance maintenance;
   private final SurplusCopyDeleter surplusCopies;
@@ -88,6 +90,7 @@ public final class WorkerNode {
    * Creates a worker, which does nothing until {@link #start}.
    *
    * @param waitMeter provides the network of {@code environment}
+   * @param relays is the network that {@code waitMeter} measures
    * @param onFatalError must end the process: its disk is unusable, another process has replaced
    *     it, or the metadata was rolled back
    */
@@ -96,12 +99,14 @@ public final class WorkerNode {
       WorkerSettings settings,
       ObservedHistory history,
       WaitMeter waitMeter,
+      RelayingNetwork relays,
       Function<StageContext, Stage> stageFactory,
       Consumer<Throwable> onFatalError) {
     this.environment = environment;
     this.settings = settings;
     this.history = history;
     this.waitMeter = waitMeter;
+    this.relays = relays;
     this.onFatalError = onFatalError;
     leader = new LeaderConnection(environment, settings.coordinators());
     maintenance = new BlockMaintenance(environment.loop(), environment.store(), leader);
@@ -267,6 +272,7 @@ public final class WorkerNode {
     switch (received.getMembership()) {
       case MEMBERSHIP_REGISTERED -> {
         hasUnreportedRollback = false;
+        relays.setRoutes(received.getRelayRoutesList());
         outputScan.clearOutputs();
         deleteStaleOutputs(received.getPublishedOutputsList().reversed());
         if (attempts.applyDirective(received) || received.getReplyRequested()) {

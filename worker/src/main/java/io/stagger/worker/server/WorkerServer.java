@@ -7,6 +7,7 @@ import io.stagger.storage.disk.FileDisk;
 import io.stagger.storage.replication.ReplicatedBlockStore;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
+import io.stagger.transport.RelayingNetwork;
 import io.stagger.transport.netty.NettyEventLoop;
 import io.stagger.transport.netty.NettyNetwork;
 import io.stagger.transport.runtime.TaskPool;
@@ -146,7 +147,8 @@ public final class WorkerServer implements AutoCloseable {
   private void startNode(WorkerConfig config, NettyNetwork transport, ProcessHooks hooks) {
     NettyEventLoop eventLoop = threads.eventLoop();
     var cpuClock = new SystemCpuClock();
-    var waitMeter = new WaitMeter(eventLoop, cpuClock::getThreadNanos, transport);
+    var relays = new RelayingNetwork(transport);
+    var waitMeter = new WaitMeter(eventLoop, cpuClock::getThreadNanos, relays);
     Network network = waitMeter.getNetwork();
     var random = new SplittableRandom(network.getLocalPeer().incarnation());
     var store =
@@ -183,6 +185,7 @@ public final class WorkerServer implements AutoCloseable {
             settings,
             new ObservedHistory(disk, threads.diskPool()),
             waitMeter,
+            relays,
             context -> {
               hooks.onAssignment().run();
               return StageFactory.createStage(context, config.dataDirectory());

@@ -141,7 +141,10 @@ public final class CutDetector {
     List<CutSurvey> surveys = new ArrayList<>();
     results.forEach((link, isConnected) -> {
       List<WorkerInfo> linkEnds = List.of(link.source(), link.target());
-      if (!isConnected && surveys.size() < MAX_SURVEYS && Collections.disjoint(ends, linkEnds)) {
+      if (!isConnected
+          && !isKnown(link)
+          && surveys.size() < MAX_SURVEYS
+          && Collections.disjoint(ends, linkEnds)) {
         ends.addAll(linkEnds);
         surveys.add(new CutSurvey(link, workers));
       }

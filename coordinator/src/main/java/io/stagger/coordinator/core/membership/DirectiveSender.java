@@ -20,6 +20,7 @@ import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.Membership;
 import io.stagger.transport.proto.PlacementChange;
+import io.stagger.transport.proto.RelayRoute;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
 import java.nio.ByteBuffer;
@@ -47,6 +48,7 @@ public final class DirectiveSender {
   private final ClusterState state;
   private final WorkerSessions sessions;
   private Map<Long, PublishedAttempt> attempts = new LinkedHashMap<>();
+  private Map<Long, List<RelayRoute>> relayRoutes = Map.of();
   private List<String> runningJobIds = List.of();
 
   /** The directives of this tick. A reply to one needs no equal directive as its answer. */
@@ -68,6 +70,7 @@ public final class DirectiveSender {
 
   public void onTick() {
     recentDirectives.clear();
+    relayRoutes = RelayPlanner.planRoutes(state, sessions);
     resendBudgetBytes = RESEND_BYTES_PER_TICK;
   }
 
@@ -176,6 +179,7 @@ public final class DirectiveSender {
             .setMountsVersion(state.getWorkers().getMountsVersion(worker.incarnation()))
             .setHistoryVerified(heartbeat.getSequence() > 0)
             .addAllActiveJobIds(runningJobIds)
+            .addAllRelayRoutes(relayRoutes.getOrDefault(worker.incarnation(), List.of()))
             .addAllPublishedOutputs(
                 heartbeat.getSequence() == 0
                     ? List.of()

@@ -68,7 +68,7 @@ final class AttemptScheduler {
     diskShortages = new DiskShortagePolicy(term, sessions, monitor, aborter, admission);
     lateWorkers = new LateWorkerPolicy(sessions, admission);
     brokenLinks = new BrokenLinkPolicy(term, sessions, cuts);
-    exclusions = new ExclusionPolicy(term, admission, brokenLinks, repair);
+    exclusions = new ExclusionPolicy(term, admission, deferredFailures, brokenLinks, repair);
     failingHosts = new FailingHostPolicy(term.getState());
     binder = new SlotBinder(term, sessions);
     grids = new GridSwitcher(term, sessions, outOfMemory);
@@ -96,8 +96,7 @@ final class AttemptScheduler {
    * Returns those of {@code responsive} that {@code job} may use, and removes its other members.
    */
   List<WorkerInfo> applyExclusions(JobRecord job, List<WorkerInfo> responsive) {
-    return exclusions.applyExclusions(
-        job, responsive, deferredFailures.needsAllWorkers(job.getId()));
+    return exclusions.applyExclusions(job, responsive);
   }
 
   void advanceStage(JobStage stage, List<WorkerInfo> workers) {

@@ -53,7 +53,7 @@ final class BrokenLinkPolicy {
 
   void recordReport(long incarnation, AttemptReport report) {
     JobStage stage =
-        report.getSilentMembersCount() > 0
+        report.getUnreachableMembersCount() > 0
             ? term.getState().getJobs().findAttempt(report.getAttemptId())
             : null;
     WorkerRecord reporter = term.getState().getWorkers().findIncarnation(incarnation);
@@ -62,7 +62,7 @@ final class BrokenLinkPolicy {
     }
     String jobId = stage.job().getId();
     long nowNanos = term.getLoop().nanoTime();
-    for (long member : report.getSilentMembersList()) {
+    for (long member : report.getUnreachableMembersList()) {
       WorkerRecord record = term.getState().getWorkers().findIncarnation(member);
       if (record == null
           || !record.getUp()
@@ -73,12 +73,10 @@ final class BrokenLinkPolicy {
       term.getState().getCuts().listCuts().stream()
           .filter(cut -> CutTable.separates(cut, reporter.getInfo(), peer))
           .forEach(cut -> blockingCutsByJob.computeIfAbsent(jobId, _ -> new HashSet<>()).add(cut));
-      if (report.getUnreachableMembersList().contains(member)) {
-        evidenceByLink.merge(
-            new JobLink(jobId, new Link(reporter.getInfo(), peer)),
-            new Evidence(nowNanos, nowNanos),
-            (earlier, _) -> new Evidence(earlier.firstNanos(), nowNanos));
-      }
+      evidenceByLink.merge(
+          new JobLink(jobId, new Link(reporter.getInfo(), peer)),
+          new Evidence(nowNanos, nowNanos),
+          (earlier, _) -> new Evidence(earlier.firstNanos(), nowNanos));
     }
   }
 
@@ -104,6 +102,7 @@ final class BrokenLinkPolicy {
             .toList());
   }
 
+  /** Returns whether a link across {@code cut} has stayed silent, in spite of any relay. */
   boolean hasBlocked(Cut cut, JobRecord job) {
     return blockingCutsByJob.getOrDefault(job.getId(), Set.of()).contains(cut);
   }

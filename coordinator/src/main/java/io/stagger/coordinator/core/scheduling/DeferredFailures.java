@@ -12,6 +12,7 @@ import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +40,7 @@ public final class DeferredFailures {
   private final WorkerSessions sessions;
   private final Map<String, Deferred> deferredByJob = new HashMap<>();
   private final Map<String, Long> waitedNanosByJob = new HashMap<>();
+  private final Map<String, Set<WorkerInfo>> unreachableWorkersByJob = new HashMap<>();
   private final LongSupplier nanoClock;
 
   public DeferredFailures(WorkerTable workers, WorkerSessions sessions, LongSupplier nanoClock) {
@@ -55,10 +57,10 @@ public final class DeferredFailures {
             && stage.hasDurableInput()
             && (failure.getKind() == FailureKind.FAILURE_KIND_REFUSED
                 || failure.getKind() == FailureKind.FAILURE_KIND_PATH_NOT_VISIBLE);
-    boolean isDeferred =
-        needsAllHosts
-            || (dependsOnMembers
-                && !Set.copyOf(stage.listLiveWorkers()).containsAll(workers.listSchedulable()));
+    Set<WorkerInfo> absent = new HashSet<>(workers.listSchedulable());
+    stage.listLiveWorkers().forEach(absent::remove);
+    absent.removeAll(getUnreachableWorkers(stage.job().getId()));
+    boolean isDeferred = needsAllHosts || (dependsOnMembers && !absent.isEmpty());
     if (isDeferred) {
       deferredByJob.put(
           stage.job().getId(),
@@ -87,7 +89,8 @@ public final class DeferredFailures {
             : Duration.ofNanos(nanoClock.getAsLong() - deferred.startNanos());
     return listAbsentHosts(deferred).stream()
             .allMatch(host ->
-                !host.isEmpty() && host.stream().noneMatch(worker -> mayReturn(worker, waited)))
+                !host.isEmpty()
+                    && host.stream().noneMatch(worker -> mayReturn(job.getId(), worker, waited)))
         ? deferred.failure()
         : null;
   }
@@ -97,7 +100,7 @@ public final class DeferredFailures {
     Deferred deferred = deferredByJob.get(jobId);
     if (deferred == null) {
       return null;
-    } else if (lacksWorkers(deferred)) {
+    } else if (lacksWorkers(jobId, deferred)) {
       return "waiting for absent workers: " + deferred.failure().getMessage();
     }
     waitedNanosByJob.put(jobId, nanoClock.getAsLong() - deferred.startNanos());
@@ -111,6 +114,15 @@ public final class DeferredFailures {
     return deferred != null && deferred.absentHosts().isEmpty();
   }
 
+  /** An attempt of the job was blocked by a cut around these workers, so they count as down. */
+  void setUnreachableWorkers(String jobId, Set<WorkerInfo> unreachable) {
+    unreachableWorkersByJob.put(jobId, unreachable);
+  }
+
+  private Set<WorkerInfo> getUnreachableWorkers(String jobId) {
+    return unreachableWorkersByJob.getOrDefault(jobId, Set.of());
+  }
+
   boolean hasFailure(String jobId) {
     return deferredByJob.containsKey(jobId);
   }
@@ -119,6 +131,7 @@ public final class DeferredFailures {
     List<String> activeIds = activeJobs.stream().map(JobRecord::getId).toList();
     deferredByJob.keySet().retainAll(activeIds);
     waitedNanosByJob.keySet().retainAll(activeIds);
+    unreachableWorkersByJob.keySet().retainAll(activeIds);
     for (JobRecord job : activeJobs) {
       Deferred deferred = deferredByJob.get(job.getId());
       if (deferred != null && deferred.isOfRepeatedStage() && job.getEarlierStagesCount() == 0) {
@@ -128,22 +141,29 @@ public final class DeferredFailures {
   }
 
   /** Any one host that returns or is removed may change the outcome. */
-  private boolean lacksWorkers(Deferred deferred) {
+  private boolean lacksWorkers(String jobId, Deferred deferred) {
     return !deferred.absentHosts().isEmpty()
         ? listAbsentHosts(deferred).stream()
-            .allMatch(host -> !host.isEmpty() && host.stream().noneMatch(this::isAvailable))
+            .allMatch(host ->
+                !host.isEmpty() && host.stream().noneMatch(worker -> isAvailable(jobId, worker)))
         : !workers.listSchedulable().stream().allMatch(this::isAnswering);
   }
 
-  private boolean isAvailable(WorkerRecord worker) {
-    return worker.getUp() && !worker.getDraining() && isAnswering(worker.getInfo());
+  private boolean isAvailable(String jobId, WorkerRecord worker) {
+    return worker.getUp()
+        && !getUnreachableWorkers(jobId).contains(worker.getInfo())
+        && !worker.getDraining()
+        && isAnswering(worker.getInfo());
   }
 
   private boolean isAnswering(WorkerInfo worker) {
     return sessions.isResponsive(worker) && !sessions.isLate(worker, LateWorkerPolicy.MIN_SILENCE);
   }
 
-  private boolean mayReturn(WorkerRecord worker, Duration waited) {
+  private boolean mayReturn(String jobId, WorkerRecord worker, Duration waited) {
+    if (getUnreachableWorkers(jobId).contains(worker.getInfo())) {
+      return waited.compareTo(HOST_TIMEOUT) < 0;
+    }
     return !worker.getDraining()
         && (worker.getUp()
             || (sessions.getDowntime(worker.getInfo()).compareTo(HOST_TIMEOUT) < 0

@@ -37,8 +37,16 @@ final class ExclusionPolicy {
   /** A member counts more, so that a job changes sides only if that gains more than it costs. */
   private static final int MEMBER_WEIGHT = 2;
 
+  private enum Outcome {
+    EXCLUDED,
+    /** The job needs only the workers' blocks, which are being copied to others. */
+    COPYING,
+    NEEDED
+  }
+
   private final Term term;
   private final Admission admission;
+  private final DeferredFailures deferredFailures;
   private final BrokenLinkPolicy brokenLinks;
   private final RepairScheduler repair;
   private final WorkerExclusions exclusions;
@@ -46,11 +54,16 @@ final class ExclusionPolicy {
   private final Set<String> jobIdsNeedingAllWorkers = new HashSet<>();
 
   ExclusionPolicy(
-      Term term, Admission admission, BrokenLinkPolicy brokenLinks, RepairScheduler repair) {
-    this.repair = repair;
+      Term term,
+      Admission admission,
+      DeferredFailures deferredFailures,
+      BrokenLinkPolicy brokenLinks,
+      RepairScheduler repair) {
     this.term = term;
     this.admission = admission;
+    this.deferredFailures = deferredFailures;
     this.brokenLinks = brokenLinks;
+    this.repair = repair;
     exclusions = new WorkerExclusions(term);
   }
 
@@ -71,33 +84,33 @@ final class ExclusionPolicy {
 
   /**
    * Returns those of {@code responsive} that {@code job} may use, and removes its other members.
-   *
-   * @param needsAllWorkers whether only an attempt of all workers can confirm the job's failure
    */
-  List<WorkerInfo> applyExclusions(
-      JobRecord job, List<WorkerInfo> responsive, boolean needsAllWorkers) {
-    // A host without a member of an export on the workers would keep its earlier output.
-    boolean isOnWorkers =
-        ExportOptions.parse(job.getSpec().getExport().getOptionsMap()).onWorkers();
-    List<WorkerInfo> marked = isOnWorkers ? List.of() : exclusions.listExcluded();
-    List<Cut> cuts =
-        term.getState().getCuts().listCuts().stream()
-            .filter(cut -> !isOnWorkers || brokenLinks.hasBlocked(cut, job))
-            .toList();
+  List<WorkerInfo> applyExclusions(JobRecord job, List<WorkerInfo> responsive) {
+    List<WorkerInfo> marked = exclusions.listExcluded();
+    List<Cut> cuts = term.getState().getCuts().listCuts();
     if (marked.isEmpty() && cuts.isEmpty()) {
+      deferredFailures.setUnreachableWorkers(job.getId(), Set.of());
       return responsive;
     }
-    if (needsAllWorkers) {
+    if (deferredFailures.needsAllWorkers(job.getId())) {
       jobIdsNeedingAllWorkers.add(job.getId());
     }
-    if (isReadingInput(job) && jobIdsNeedingAllWorkers.contains(job.getId())) {
-      return responsive;
+    // An excluded worker may have the input, or would keep its host's earlier output.
+    boolean triesAllWorkers =
+        (isReadingInput(job) && jobIdsNeedingAllWorkers.contains(job.getId()))
+            || ExportOptions.parse(job.getSpec().getExport().getOptionsMap()).onWorkers();
+    Selection selection = new Selection(job, Set.copyOf(marked));
+    // Without the hosts that block it, a job that is not accepted fails as if they were down.
+    selection.keepsHosts = isPresenceListing(job) || (job.getAccepted() && needsAllHosts(job));
+    selection.excludeSides(cuts.stream().filter(cut -> brokenLinks.hasBlocked(cut, job)).toList());
+    deferredFailures.setUnreachableWorkers(job.getId(), selection.excluded);
+    if (!triesAllWorkers) {
+      selection.keepsHosts |= needsAllHosts(job);
+      selection.excludeSides(cuts);
+      marked.forEach(worker -> selection.tryExclude(List.of(worker)));
     }
-    Selection selection = new Selection(job, responsive);
-    selection.excludeSides(cuts);
-    marked.forEach(worker -> selection.tryExclude(List.of(worker)));
     removeMembers(job, selection.members.stream().filter(selection.excluded::contains).toList());
-    return selection.selected;
+    return responsive.stream().filter(worker -> !selection.excluded.contains(worker)).toList();
   }
 
   private void removeMembers(JobRecord job, List<WorkerInfo> members) {
@@ -122,31 +135,37 @@ final class ExclusionPolicy {
                 kind -> kind == StageKind.STAGE_KIND_IMPORT || kind == StageKind.STAGE_KIND_JOIN);
   }
 
+  /** Such a listing waits for no host without a member, and would miss its files. */
+  private static boolean isPresenceListing(JobRecord job) {
+    return job.getSpec().getListingOnly()
+        && ListingRoles.isPresence(job.getSpec().getInput().getOptionsMap());
+  }
+
   private boolean needsAllHosts(JobRecord job) {
-    // A presence listing waits for no host without a member, and would miss its files.
-    return (job.getSpec().getListingOnly()
-            && ListingRoles.isPresence(job.getSpec().getInput().getOptionsMap()))
-        || (isReadingInput(job)
-            && (jobIdsNeedingAllHosts.contains(job.getId())
-                || job.getStagesList().stream()
-                    .anyMatch(stage -> stage.getCheckpoint().getNeedsAllHosts())));
+    return isReadingInput(job)
+        && (jobIdsNeedingAllHosts.contains(job.getId())
+            || job.getStagesList().stream()
+                .anyMatch(stage -> stage.getCheckpoint().getNeedsAllHosts()));
   }
 
   /** The workers of one job, during one reconciliation. */
   private final class Selection {
     private final JobRecord job;
+    private final Set<WorkerInfo> marked;
     private final Set<WorkerInfo> members = new LinkedHashSet<>();
 
     /** The blocks that the job needs, by their live holders. */
     private final Map<List<WorkerInfo>, List<BlockId>> blocksByHolders = new LinkedHashMap<>();
 
-    private boolean hasRequestedCopies;
+    private boolean keepsHosts;
     private Set<WorkerInfo> excluded = Set.of();
     private List<WorkerInfo> selected;
 
-    Selection(JobRecord job, List<WorkerInfo> responsive) {
+    Selection(JobRecord job, Set<WorkerInfo> marked) {
+      this.marked = marked;
       this.job = job;
-      selected = responsive;
+      // Not only those that answer, which after an election are the few that were first.
+      selected = term.getState().getWorkers().listSchedulable();
       for (JobStage stage : JobStage.listStages(job)) {
         if (stage.isRunning()) {
           members.addAll(stage.listLiveWorkers());
@@ -173,18 +192,25 @@ final class ExclusionPolicy {
       while (true) {
         Map<List<WorkerInfo>, Set<WorkerInfo>> opponentsBySide = mapOpponents(cuts);
         Set<WorkerInfo> usable = new HashSet<>(selected);
+        usable.removeAll(marked);
         List<List<WorkerInfo>> sides = new ArrayList<>(opponentsBySide.keySet());
         Map<List<WorkerInfo>, Double> costsBySide = new LinkedHashMap<>();
         opponentsBySide.forEach((side, opponents) ->
             costsBySide.put(side, weigh(side, usable) / weigh(opponents, usable)));
         sides.sort(Comparator.comparing(costsBySide::get));
-        if (sides.stream().noneMatch(this::tryExclude)) {
+        Outcome outcome =
+            sides.stream()
+                .map(this::tryExclude)
+                .filter(result -> result != Outcome.NEEDED)
+                .findFirst()
+                .orElse(Outcome.NEEDED);
+        if (outcome != Outcome.EXCLUDED) {
           return;
         }
       }
     }
 
-    /** Members count even if they are silent or draining, since the others still send to them. */
+    /** Members count even if they are draining, since the others still send to them. */
     private Map<List<WorkerInfo>, Set<WorkerInfo>> mapOpponents(List<Cut> cuts) {
       Set<WorkerInfo> workers = new LinkedHashSet<>(selected);
       workers.addAll(members);
@@ -209,35 +235,38 @@ final class ExclusionPolicy {
           .sum();
     }
 
-    /**
-     * Returns false if the job cannot spare {@code workers}. If it needs only their blocks, it has
-     * those copied to others, so that a later call succeeds.
-     */
-    boolean tryExclude(List<WorkerInfo> workers) {
+    Outcome tryExclude(List<WorkerInfo> workers) {
       Set<WorkerInfo> extended = new HashSet<>(excluded);
       extended.addAll(workers);
       List<WorkerInfo> fewer =
           selected.stream().filter(worker -> !extended.contains(worker)).toList();
       if (WorkerTable.countFailureDomains(fewer) < BlockClient.DURABLE_COPY_COUNT
-          || (needsAllHosts(job)
+          || (keepsHosts
               && LateWorkerPolicy.countHosts(fewer) < LateWorkerPolicy.countHosts(selected))
           || admission.findShortage(job.getReservation(), fewer) != null) {
-        return false;
+        return Outcome.NEEDED;
       }
       List<BlockId> exclusiveBlocks =
           blocksByHolders.entrySet().stream()
-              .filter(entry -> extended.containsAll(entry.getKey()))
+              .filter(entry ->
+                  extended.containsAll(entry.getKey()) && !excluded.containsAll(entry.getKey()))
               .flatMap(entry -> entry.getValue().stream())
               .toList();
-      if (exclusiveBlocks.isEmpty()) {
-        excluded = extended;
-        selected = fewer;
-      } else if (!hasRequestedCopies) {
-        // Only for the first choice, since one side of a cut stays.
-        hasRequestedCopies = true;
+      CutTable cuts = term.getState().getCuts();
+      boolean canCopy =
+          !exclusiveBlocks.isEmpty()
+              && fewer.stream().anyMatch(worker -> cuts.canReachAny(worker, workers));
+      if (canCopy) {
         repair.requestExtraCopies(exclusiveBlocks, extended);
       }
-      return exclusiveBlocks.isEmpty();
+      // A worker that has left the attempt serves its blocks without returning to it.
+      if (exclusiveBlocks.isEmpty()
+          || (canCopy && !members.isEmpty() && workers.stream().noneMatch(members::contains))) {
+        excluded = extended;
+        selected = fewer;
+        return Outcome.EXCLUDED;
+      }
+      return canCopy ? Outcome.COPYING : Outcome.NEEDED;
     }
   }
 }
