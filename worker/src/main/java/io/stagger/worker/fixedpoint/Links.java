@@ -65,7 +65,7 @@ final class Links {
     Arrays.fill(lastSendNanos, loop.nanoTime());
     unconfirmedBytes = new long[sentEpochIds.length];
     pendingAcknowledgements = new int[sentEpochIds.length];
-    roundTrips = new RoundTripMeter(sentEpochIds.length);
+    roundTrips = new RoundTripMeter(loop, sentEpochIds.length);
   }
 
   Epoch getEpoch() {
@@ -175,18 +175,15 @@ final class Links {
       send(peer, Message.newBuilder());
     }
     int reducer = board.getRoutes().getRelay(epoch.getRoot());
+    double hopsPerStatus =
+        (isStarting ? HOPS_PER_FIRST_STATUS : HOPS_PER_STATUS) * loop.getOverloadFactor();
     long minDelayNanos = Long.MAX_VALUE;
     for (int peer : listNeighbors()) {
       if (board.hasUnsentStatus(peer) && isWritable(peer) && grid.getPlacement().isLive(peer)) {
         // The root's estimate ends the job.
         boolean isAwaited = peer == epoch.getRoot() || peer == reducer;
         long delayNanos =
-            computeDelay(
-                peer,
-                hopNanos,
-                isAwaited
-                    ? HOPS_PER_AWAITED_STATUS
-                    : isStarting ? HOPS_PER_FIRST_STATUS : HOPS_PER_STATUS);
+            computeDelay(peer, hopNanos, isAwaited ? HOPS_PER_AWAITED_STATUS : hopsPerStatus);
         if (delayNanos <= 0) {
           sendInWindow(peer, Message.newBuilder(), NO_PAYLOAD);
         } else {

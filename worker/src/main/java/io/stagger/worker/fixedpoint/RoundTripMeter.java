@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint;
 
+import io.stagger.transport.runtime.EventLoop;
 import io.stagger.worker.fixedpoint.proto.Message;
 import java.util.BitSet;
 
@@ -22,13 +23,18 @@ final class RoundTripMeter {
   /** A longer round trip shows a pause or bulk data, which fewer hops would not shorten. */
   private static final double MAX_NANOS = 1e8;
 
+  /** Each level of overload adds this much, which the mean takes over a hundred samples to show. */
+  private static final long OVERLOAD_NANOS = 10_000_000;
+
   /** For each peer, its clock at its last message minus this worker's clock at the arrival. */
   private final long[] clockOffsets;
 
+  private final EventLoop loop;
   private final BitSet hasOffset = new BitSet();
   private double meanNanos = MIN_NANOS;
 
-  RoundTripMeter(int slotCount) {
+  RoundTripMeter(EventLoop loop, int slotCount) {
+    this.loop = loop;
     clockOffsets = new long[slotCount];
   }
 
@@ -46,7 +52,7 @@ final class RoundTripMeter {
       double ratio = (double) (nowNanos - message.getEchoNanos()) / meanNanos;
       double factor =
           StrictMath.pow(Math.clamp(ratio, MIN_SAMPLE_RATIO, MAX_SAMPLE_RATIO), SAMPLE_WEIGHT);
-      meanNanos = Math.clamp(meanNanos * factor, MIN_NANOS, MAX_NANOS);
+      meanNanos = Math.clamp(meanNanos * factor, MIN_NANOS, MAX_NANOS * loop.getOverloadFactor());
     }
   }
 
@@ -56,6 +62,6 @@ final class RoundTripMeter {
   }
 
   long getMeanNanos() {
-    return (long) meanNanos;
+    return Math.max((long) meanNanos, (loop.getOverloadFactor() - 1) * OVERLOAD_NANOS);
   }
 }

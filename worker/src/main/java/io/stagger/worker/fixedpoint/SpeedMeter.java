@@ -2,6 +2,7 @@ package io.stagger.worker.fixedpoint;
 
 import io.stagger.worker.fixedpoint.proto.WorkerStatus;
 import java.util.Arrays;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +39,11 @@ final class SpeedMeter {
 
   /** After a shorter slowdown, the next one must lose twice as much time. */
   private static final double MIN_SLOW_STEPS = 4;
+
+  /**
+   * A move takes several messages, so a step of short tasks counts as this many of the peers' hops.
+   */
+  private static final double MIN_HOPS_PER_STEP = 12;
 
   private static final double WINDOW_STEPS = 0.75;
 
@@ -109,7 +115,10 @@ final class SpeedMeter {
     if (expected == 0) {
       return;
     }
-    double stepNanos = expected * (double) homeUnitCount;
+    double stepNanos =
+        Math.max(
+            expected * (double) homeUnitCount,
+            MIN_HOPS_PER_STEP * threadCount * computeMedian(WorkerStatus::getHopNanos));
     double windowNanos = Math.max(MIN_WINDOW_NANOS * threadCount, WINDOW_STEPS * stepNanos);
     double decay = Math.max(MIN_DECAY_PER_TASK, Math.exp(-nanos / windowNanos));
     actualNanos = decay * actualNanos + nanos;
@@ -147,23 +156,26 @@ final class SpeedMeter {
     isSlow = false;
   }
 
-  /** Returns 0 unless half of the present peers have run such a task. */
   private double computeMedianRate(int taskClass) {
+    return computeMedian(
+        status -> taskClass < status.getRatesCount() ? status.getRates(taskClass) : 0);
+  }
+
+  /** Returns 0 unless {@code field} is positive for half of the present peers of this group. */
+  private double computeMedian(ToDoubleFunction<WorkerStatus> field) {
     int[] slots = grid.listSlots(grid.getLocalGroup());
-    double[] rates = new double[slots.length];
+    double[] values = new double[slots.length];
     int peerCount = 0;
-    int rateCount = 0;
+    int valueCount = 0;
     for (int slot : slots) {
       if (slot != grid.getLocalSlot() && !board.isAbsent(slot)) {
         peerCount++;
-        WorkerStatus status = board.getWorkerStatus(slot);
-        if (taskClass < status.getRatesCount() && status.getRates(taskClass) > 0) {
-          rates[rateCount++] = status.getRates(taskClass);
-        }
+        values[valueCount] = field.applyAsDouble(board.getWorkerStatus(slot));
+        valueCount += values[valueCount] > 0 ? 1 : 0;
       }
     }
-    Arrays.sort(rates, 0, rateCount);
-    return 2 * rateCount < peerCount ? 0 : rates[(rateCount - 1) / 2];
+    Arrays.sort(values, 0, valueCount);
+    return 2 * valueCount < peerCount ? 0 : values[(valueCount - 1) / 2];
   }
 
   double getSlowdown() {

@@ -94,11 +94,15 @@ public final class FailureDetector {
     return Math.max(minTimeoutTicks, (int) (3 * peakRoundTripTicks));
   }
 
+  /**
+   * Under overload, probes of all peers would be most of a worker's messages, so they are rarer.
+   */
   public void probeIfSilent(int worker) {
     if (worker != topology.getLocalWorker()
         && topology.isLive(worker)
         && !probedWorkers.get(worker)
-        && tick - lastMessageTicks[worker] >= 2 * getTimeoutTicks() / 3) {
+        && tick - lastMessageTicks[worker]
+            >= 2L * getTimeoutTicks() / 3 * loop.getOverloadFactor()) {
       probedWorkers.set(worker);
       probeTicks[worker] = tick;
       channel.send(worker, Probe.getDefaultInstance());
