@@ -30,6 +30,9 @@ final class Balancer {
   /** A home takes a unit back even if it then has this much more work than the standby had. */
   private static final double RECALL_MARGIN = 1.05;
 
+  /** A healthy worker copies a few missing blocks while it opens the others, in about a second. */
+  private static final int MAX_BLOCK_WAIT_TICKS = 20;
+
   private final Grid grid;
   private final EventLoop loop;
   private final StageControl control;
@@ -49,6 +52,7 @@ final class Balancer {
   private final Set<HeldUnit> refusedUnits = new HashSet<>();
 
   private int undeliveredStateCount;
+  private int blockWaitTicks;
   private boolean acceptsUnits = true;
 
   /** Without {@code followsSpeed}, units move only for workers that leave or join. */
@@ -85,11 +89,16 @@ final class Balancer {
 
   void onTick() {
     refusedUnits.clear();
+    blockWaitTicks = table.listUnits().stream().anyMatch(this::lacksBlock) ? blockWaitTicks + 1 : 0;
+  }
+
+  private boolean lacksBlock(HeldUnit unit) {
+    return unit.isOwned() && !loader.hasBlock(unit);
   }
 
   /** Returns whether this worker owns no unit, expects none, and its last one has arrived. */
   boolean isEmpty() {
-    return undeliveredStateCount == 0
+    return !isSendingState()
         && expectedUnits.isEmpty()
         && table.listUnits().stream().allMatch(unit -> unit.owner == HeldUnit.Owner.OTHER);
   }
@@ -97,6 +106,10 @@ final class Balancer {
   /** This worker has no units, and may stop at any time. */
   void stopAcceptingUnits() {
     acceptsUnits = false;
+  }
+
+  boolean isSendingState() {
+    return undeliveredStateCount > 0;
   }
 
   boolean expectsUnits() {
@@ -142,6 +155,9 @@ final class Balancer {
 
   /** If the job {@code isEnding}, only the work of an unpublished unit is worth a move. */
   void planMoves(boolean isEnding) {
+    if (blockWaitTicks > MAX_BLOCK_WAIT_TICKS) {
+      offerUnitsWithoutBlocks();
+    }
     if (isSlow()) {
       offerUnits(isEnding);
     } else if (!isEnding && loader.hasHomeIndex()) {
@@ -158,7 +174,10 @@ final class Balancer {
   }
 
   private boolean isMovable(HeldUnit unit) {
-    if (!unit.isOwned() || unit.isRequested || !mayMove(grid.getLocalSlot(), unit.otherHolder)) {
+    if (!unit.isOwned()
+        || unit.isRequested
+        || unit.awaitsBackups
+        || !mayMove(grid.getLocalSlot(), unit.otherHolder)) {
       return false;
     }
     Epoch epoch = links.getEpoch();
@@ -213,6 +232,16 @@ final class Balancer {
       offeredUnits.add(best);
       offeredCosts.merge(best.otherHolder, best.cost, Long::sum);
       sendMove(best, Move.Kind.OFFER, cycle);
+    }
+  }
+
+  /** Every worker waits for these units, and their other holders may have the blocks. */
+  private void offerUnitsWithoutBlocks() {
+    blockWaitTicks = 0;
+    for (HeldUnit unit : table.listUnits()) {
+      if (followsSpeed && lacksBlock(unit) && isMovable(unit) && offeredUnits.add(unit)) {
+        sendMove(unit, Move.Kind.OFFER, Double.MAX_VALUE);
+      }
     }
   }
 

@@ -11,8 +11,7 @@ import java.util.function.LongSupplier;
 /**
  * Decides when the next checkpoint is due. Each new attempt halves the delay of its first
  * checkpoint, and later delays equal its age, up to the interval. So however short the attempts
- * are, a stage soon commits at least half of their work. A takeover starts from backups, and needs
- * a checkpoint only when losses follow each other.
+ * are, a stage soon commits at least half of their work. A takeover starts from backups.
  */
 final class CheckpointTimer {
   private static final String INTERVAL_SWITCH = "checkpoint-interval-millis";
@@ -62,12 +61,6 @@ final class CheckpointTimer {
     return ageNanos >= delayNanos
         && (round - snapshotRound >= stepCount
             || ageNanos >= STALL_FACTOR * stepCount * stepNanos.getAsLong());
-  }
-
-  /** A recovery exchanges totals anyway, so each recent loss halves the rounds that it awaits. */
-  boolean isDueAtRecovery(long round, double lossCount) {
-    return lossCount > 0
-        && round - snapshotRound > DEFAULT_MIN_INTERVAL_STEPS * Math.pow(0.5, lossCount);
   }
 
   void onSnapshotStarted(long round) {

@@ -50,6 +50,7 @@ final class Driver
   private final Exchange exchange;
   private final ReportTree tree;
   private final SnapshotWriter writer;
+  private final Backups backups;
   private final UnitRunner runner;
   private final Balancer balancer;
   private final EpochPlanner planner;
@@ -127,10 +128,12 @@ final class Driver
         new Exchange(grid, job, loop, executor, links, board, inboxes, table, groupRounds, onEvent);
     tree = new ReportTree(grid, job, executor, links, this);
     writer = new SnapshotWriter(checkpointer, tree, onEvent);
+    backups =
+        new Backups(grid, job, executor, links, board, table, this::countRecentLosses, onEvent);
     runner =
         new UnitRunner(
             context, grid, job, executor, links, board, inboxes, table, exchange, tree, writer,
-            meter, this);
+            backups, meter, this);
     balancer =
         new Balancer(
             context, grid, executor, links, board, inboxes, table, loader, meter, reassigns,
@@ -224,7 +227,9 @@ final class Driver
     root.startEpoch(epoch);
     recovery.startEpoch(epoch);
     departures.startEpoch(epoch);
+    backups.startEpoch(epoch);
     table.startEpoch(epoch);
+    backups.recordClaims(grid.getLocalSlot());
     if (table.hasUndecidableUnit()) {
       recovery.recordUndecidableOwner();
     }
@@ -273,9 +278,7 @@ final class Driver
         case HAS_LISTS -> inboxes.addLists(payload);
         case REPORT -> tree.onReport(message.getReport());
         case UNIT_STATE -> balancer.onState(message.getUnitState(), payload, isCurrent);
-        case BACKUP ->
-            Backups.storeBackup(
-                table.getUnit(message.getBackup().getUnit()), message.getBackup(), payload);
+        case BACKUP -> backups.storeBackup(sender, message.getBackup(), payload);
         case CLAIMS, FRAME, DIRECTIVE, MOVE, GATHERED_UNIT, CORRECTED_UNIT, DEPARTURE -> {
           if (isCurrent) {
             onCurrentMessage(sender, message, payload);
@@ -298,6 +301,7 @@ final class Driver
   private void onCurrentMessage(int sender, Message message, ByteBuffer payload) {
     if (message.hasClaims()) {
       table.applyClaims(sender, message.getClaims());
+      backups.recordClaims(sender);
     } else if (message.hasFrame()) {
       links.addToBalance(
           -1,
@@ -355,10 +359,7 @@ final class Driver
     links.resetSlot(slot);
     exchange.resetSlot(slot);
     departures.resetSlot(slot);
-    // The backups were in the memory of the slot's previous worker.
-    table.listUnits().stream()
-        .filter(unit -> unit.otherHolder == slot)
-        .forEach(Backups::requestBackup);
+    backups.resetSlot(slot);
   }
 
   @Override
@@ -369,7 +370,12 @@ final class Driver
   @Override
   public void onDirective(Directive directive) {
     if (directive.hasPublished()) {
+      backups.discardForwardedBackups();
       runner.setPublishedTotals(TotalsCodec.decodeTotals(directive.getPublished()));
+      return;
+    }
+    if (directive.hasIsCommitted()) {
+      planner.setHasUnconfirmedSnapshot(false);
       return;
     }
     if (directive.hasConstantTotals()) {
@@ -389,8 +395,7 @@ final class Driver
     }
   }
 
-  @Override
-  public double countRecentLosses() {
+  private double countRecentLosses() {
     return planner.countRecentLosses();
   }
 
@@ -429,6 +434,10 @@ final class Driver
   public void onTick() {
     handleEvent(() -> {
       balancer.onTick();
+      loader.fetchMissingBlocks();
+      if (!balancer.isSendingState()) {
+        backups.releaseUnneededBackups();
+      }
       memory.updateCacheBudget();
       if (meter.isSlow() && balancer.isEmpty()) {
         meter.resetSlowdown();
@@ -484,6 +493,7 @@ final class Driver
     runner.advanceUnits();
     departures.confirmRequests();
     reportHandoverIfDone();
+    backups.replaceBackups();
     scheduler.startTasks();
     if (!exchange.hasUnsentBatches()) {
       while (writer.startWrite()) {

@@ -68,7 +68,6 @@ final class EpochPlanner {
     progress = next;
   }
 
-  /** Only a snapshot's root learns that it has committed. */
   void setHasUnconfirmedSnapshot(boolean isUnconfirmed) {
     hasUnconfirmedSnapshot = isUnconfirmed;
   }

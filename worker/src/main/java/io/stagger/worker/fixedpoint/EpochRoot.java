@@ -328,6 +328,7 @@ final class EpochRoot {
           } else if (kind == CommitKind.COMMIT_KIND_CHECKPOINT) {
             if (target.equals(snapshot)) {
               planner.setHasUnconfirmedSnapshot(false);
+              tree.sendDirective(Directive.newBuilder().setIsCommitted(true));
             }
             finishCommit(target);
           }

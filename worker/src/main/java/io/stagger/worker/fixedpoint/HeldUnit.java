@@ -71,7 +71,6 @@ final class HeldUnit {
    */
   boolean isFetched;
 
-  boolean hasRequestedBlock;
   boolean hasRequestedInputs;
   boolean hasRequestedCheckpoint;
 
@@ -104,10 +103,18 @@ final class HeldUnit {
   /** The aggregates of all units with which the last dense task on this worker has run. */
   double[] usedAggregates = new double[0];
 
-  /** The work of the tasks on this worker, in dense tasks, and that at which a backup is due. */
+  /** The work of the tasks on this worker, in dense tasks, and that at its last backup. */
   double work;
 
-  double backupWork = Backups.FIRST_BACKUP_WORK;
+  double backupWork;
+
+  /** The slot that has the last backup or the same start values, or -1. */
+  int backupHolder = -1;
+
+  /** This worker has taken the unit over, and another may yet send its last backup. */
+  boolean awaitsBackups;
+
+  boolean isBackupRequested;
   boolean isSendingBackup;
 
   HeldUnit(int index, long cost) {
@@ -136,6 +143,7 @@ final class HeldUnit {
     return isOwned()
         && !isBusy
         && !isRequested
+        && !awaitsBackups
         && hasValues
         && restorer == null
         && sourceIndex != null;

@@ -3,6 +3,7 @@ package io.stagger.worker.fixedpoint;
 import io.stagger.worker.fixedpoint.proto.Epoch;
 import io.stagger.worker.fixedpoint.proto.Progress;
 import io.stagger.worker.runtime.FailureDetector;
+import io.stagger.worker.stage.Placement;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -101,17 +102,21 @@ final class Recovery {
   }
 
   /**
-   * The root or its deputy recovers at once. The others do so only if that epoch does not arrive.
+   * The root recovers at once, or else the oldest worker of its group. The others do so only if
+   * that epoch does not arrive.
    */
   void recoverIfResponsible() {
     int root = links.getEpoch().getRoot();
+    Placement placement = grid.getPlacement();
     int responsibleSlot =
         IntStream.concat(IntStream.of(root), IntStream.of(grid.listSlots(grid.getGroup(root))))
             .filter(slot -> !board.isAbsent(slot))
             .boxed()
-            .min(Comparator.comparing(grid.getPlacement()::isLeaving))
+            .min(
+                Comparator.comparing(placement::isLeaving)
+                    .thenComparingInt(slot -> slot == root ? 0 : placement.getBindingEpoch(slot)))
             .orElse(-1);
-    if (isOutdated() && responsibleSlot == grid.getLocalSlot()) {
+    if (isOutdated() && links.getEpoch().getId() >= 0 && responsibleSlot == grid.getLocalSlot()) {
       epochStarter.accept(planRecovery(planner.chooseExcludedSlots()).build());
     }
   }
@@ -159,11 +164,8 @@ final class Recovery {
   Epoch.Builder planRecovery(BitSet excludedSlots) {
     double lossCount = planner.countRecentLosses();
     long round = planner.countRounds();
-    // The units of a vacant slot have no backup, so a further loss returns some to the checkpoint.
     Epoch.Snapshot snapshot =
-        hasUncountedLoss && timer.isDueAtRecovery(round, lossCount)
-            ? Epoch.Snapshot.CHECKPOINT
-            : planner.chooseRecoverySnapshot();
+        timer.isDue(round) ? Epoch.Snapshot.CHECKPOINT : planner.chooseRecoverySnapshot();
     Epoch.Builder epoch =
         planner.planNextEpoch(Epoch.Content.TOTALS, snapshot, excludedSlots).setIsRecovery(true);
     Progress.Builder progress = epoch.getProgressBuilder().clearMinEstimate().clearFailedBound();

@@ -136,7 +136,7 @@ final class Solver {
     waitingUnits.remove(unit);
     Unit opened = unit.getUnit();
     unit.hasProgress = true;
-    Backups.requestBackup(unit);
+    unit.isBackupRequested = true;
     executor.submitTask(
         TaskExecutor.Priority.NORMAL,
         "correct",

@@ -1,5 +1,6 @@
 package io.stagger.worker.fixedpoint;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.stagger.api.graph.GraphBlockCodec;
@@ -9,6 +10,7 @@ import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageAssignment;
+import io.stagger.transport.runtime.Cancellable;
 import io.stagger.worker.dataset.BuiltBlockCache;
 import io.stagger.worker.fixedpoint.unit.Section;
 import io.stagger.worker.fixedpoint.unit.SourceIndex;
@@ -24,6 +26,7 @@ import io.stagger.worker.stage.StageControl;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +42,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +80,9 @@ final class UnitLoader {
   private boolean hasStartedLateIndex;
 
   private int takeoverIndexCount;
+
+  /** The copies of missing blocks, which run in this order. */
+  private final Map<HeldUnit, Cancellable> fetches = new LinkedHashMap<>();
 
   /** The units that wait for the leader's answer, which has the whole manifest. */
   private final List<HeldUnit> unitsAwaitingCommit = new ArrayList<>();
@@ -137,20 +144,39 @@ final class UnitLoader {
     return assignment.getSource().getEntries(unit.index).getBlock();
   }
 
-  /** Copies the blocks that this slot lacks, those of its home units first. */
+  /** Copies the blocks that this slot lacks, and reorders the copies when the priorities change. */
   void fetchMissingBlocks() {
-    table.listUnits().stream()
-        .filter(unit -> !unit.hasRequestedBlock && !hasBlock(unit))
-        .sorted(Comparator.comparing(unit -> !table.isHome(unit)))
-        .forEach(unit -> {
-          unit.hasRequestedBlock = true;
-          blocks.fetchBlock(
-              getBlock(unit),
-              () -> {
-                unit.isFetched = true;
-                onEvent.run();
-              });
-        });
+    fetches.keySet().removeIf(this::hasBlock);
+    List<HeldUnit> requested = List.copyOf(fetches.keySet());
+    List<HeldUnit> missing =
+        Stream.concat(requested.stream(), table.listUnits().stream())
+            .distinct()
+            .filter(unit -> !hasBlock(unit))
+            .sorted(Comparator.comparingInt(this::getFetchRank))
+            .toList();
+    int keptCount = 0;
+    while (keptCount < requested.size() && requested.get(keptCount) == missing.get(keptCount)) {
+      keptCount++;
+    }
+    requested.stream()
+        .skip(keptCount)
+        .forEach(unit -> requireNonNull(fetches.remove(unit)).cancel());
+    for (HeldUnit unit : missing.subList(keptCount, missing.size())) {
+      Runnable onLocal =
+          () -> {
+            unit.isFetched = true;
+            onEvent.run();
+          };
+      fetches.put(unit, blocks.fetchBlock(getBlock(unit), onLocal));
+    }
+  }
+
+  /** All workers wait for an owned unit, and a leaving one waits for the units that it shares. */
+  private int getFetchRank(HeldUnit unit) {
+    if (unit.isOwned() || grid.getPlacement().isLeaving(unit.otherHolder)) {
+      return unit.isOwned() ? 0 : 1;
+    }
+    return table.isHome(unit) ? 2 : 3;
   }
 
   boolean hasBlock(HeldUnit unit) {
@@ -218,7 +244,11 @@ final class UnitLoader {
     return startSharedIndexTask(units, () -> grid.getTakeoverSourceId(takeoverIndexCount++));
   }
 
+  /** No worker waits for this index, so it follows the counted exchange. */
   private boolean startLateIndexTask() {
+    if (!table.hasReached(HeldUnit.Phase.READY) && links.getEpoch().getIsRecovery()) {
+      return false;
+    }
     List<HeldUnit> units =
         table.listUnits().stream()
             .filter(unit -> table.isHome(unit) && needsOtherIndex(unit))
@@ -282,7 +312,8 @@ final class UnitLoader {
   }
 
   private boolean startUnitTask(HeldUnit unit) {
-    if (unit.isOwned() && !unit.hasValues && unit.restorer == null) {
+    boolean isRestorable = unit.isOwned() && !unit.awaitsBackups;
+    if (isRestorable && !unit.hasValues && unit.restorer == null) {
       requestCheckpoint(unit);
     }
     if (unit.unit == null) {
@@ -297,7 +328,7 @@ final class UnitLoader {
     }
     Unit opened = unit.unit;
     Consumer<Unit> restorer = unit.restorer;
-    if (unit.isOwned() && restorer != null) {
+    if (isRestorable && restorer != null) {
       unit.restorer = null;
       unit.hasValues = true;
       unit.hasProgress = true;

@@ -38,8 +38,6 @@ final class UnitRunner {
   interface Listener {
     void onEvent();
 
-    double countRecentLosses();
-
     /** {@code unit} has the exact inbound sums of this epoch, and has run no task since. */
     void onTotalsApplied(HeldUnit unit);
 
@@ -71,6 +69,7 @@ final class UnitRunner {
   private final Exchange exchange;
   private final ReportTree tree;
   private final SnapshotWriter writer;
+  private final Backups backups;
   private final SpeedMeter meter;
   private final Listener listener;
 
@@ -94,6 +93,7 @@ final class UnitRunner {
       Exchange exchange,
       ReportTree tree,
       SnapshotWriter writer,
+      Backups backups,
       SpeedMeter meter,
       Listener listener) {
     this.grid = grid;
@@ -106,6 +106,7 @@ final class UnitRunner {
     this.exchange = exchange;
     this.tree = tree;
     this.writer = writer;
+    this.backups = backups;
     this.meter = meter;
     this.listener = listener;
     loop = context.getEventLoop();
@@ -282,7 +283,9 @@ final class UnitRunner {
       Outbox outbox = table.getOutbox(index);
       publisher = () -> opened.publishValues(outbox);
     }
-    boolean needsBackup = epoch.getSnapshot() == Epoch.Snapshot.CHECKPOINT && acceptsBackup(unit);
+    unit.isBackupRequested |= epoch.getSnapshot() == Epoch.Snapshot.CHECKPOINT;
+    // A final snapshot is about to store the same values.
+    boolean needsBackup = epoch.getSnapshot() != Epoch.Snapshot.FINAL && backups.isDue(unit);
     unit.generation = epoch.getGeneration();
     submitTask(
         unit,
@@ -292,8 +295,7 @@ final class UnitRunner {
           opened.clearSections();
           UnitTotals totals = publisher.get();
           double[] values = epoch.getSnapshot() == Epoch.Snapshot.NONE ? null : opened.copyValues();
-          Backups.Content backup =
-              needsBackup ? Backups.encodeValues(job, requireNonNull(values)) : null;
+          Backups.Content backup = needsBackup ? backups.encodeValues(opened.copyValues()) : null;
           return new TaskResult(totals, opened.getLastWork(), 0, values, backup, null);
         },
         (result, nanos) -> {
@@ -361,7 +363,7 @@ final class UnitRunner {
     List<Parcel> parcels = inbox.takeChanges();
     Outbox outbox = table.getOutbox(requireNonNull(unit.sourceIndex));
     List<Outbox> outboxes = table.listOutboxes();
-    boolean needsBackup = Backups.isDue(unit) && acceptsBackup(unit);
+    boolean needsBackup = backups.isDue(unit);
     unit.hasProgress = true;
     unit.lastTaskNanos = loop.nanoTime();
     submitTask(
@@ -380,8 +382,7 @@ final class UnitRunner {
                   ? opened.sweepTotals(aggregates)
                   : opened.runTask(aggregates, residual, outboxes, outbox);
           long work = opened.getLastWork();
-          Backups.Content backup =
-              needsBackup ? Backups.encodeValues(job, opened.copyValues()) : null;
+          Backups.Content backup = needsBackup ? backups.encodeValues(opened.copyValues()) : null;
           return new TaskResult(totals, work, opened.getPendingChange(), null, backup, reduction);
         },
         (result, nanos) -> {
@@ -391,14 +392,6 @@ final class UnitRunner {
           }
           recordTask(unit, result, isExact, onReduction);
         });
-  }
-
-  /** A job with a fixed round count starts again from a checkpoint, and takes nothing over. */
-  private boolean acceptsBackup(HeldUnit unit) {
-    return !unit.isSendingBackup
-        && !board.isAbsent(unit.otherHolder)
-        && !grid.getPlacement().isLeaving(unit.otherHolder)
-        && job.getJob().getFixedRoundCount() == 0;
   }
 
   private void recordTask(
@@ -463,10 +456,10 @@ final class UnitRunner {
           unit.isBusy = false;
           table.markOutboxesChanged();
           board.markChanged();
+          if (result.backup() != null) {
+            backups.sendBackup(unit, result.backup());
+          }
           if (epochId == links.getEpoch().getId()) {
-            if (result.backup() != null) {
-              Backups.sendBackup(links, unit, result.backup(), listener.countRecentLosses());
-            }
             onResult.accept(result, nanos);
           }
           listener.onEvent();

@@ -59,6 +59,7 @@ final class UnitTable {
         int otherHolder = grid.getOtherHolder(index, grid.getLocalSlot());
         HeldUnit unit = unitsByIndex.computeIfAbsent(index, this::addUnit);
         if (unit.otherHolder != otherHolder) {
+          unit.backupHolder = unit.otherHolder < 0 ? otherHolder : unit.backupHolder;
           unit.otherHolder = otherHolder;
           unit.holderEpoch = grid.getPlacement().getReplacementEpoch();
         }
@@ -235,6 +236,8 @@ final class UnitTable {
     }
     if (unit.ownedEpochId < 0 && (links.getEpoch().getId() > 0 || !isHome(unit))) {
       control.recordReassignment(unit.index, unit.otherHolder);
+      unit.awaitsBackups = links.getEpoch().getId() > 0;
+      unit.backupHolder = -1;
     }
     acquireUnit(unit);
   }
@@ -248,6 +251,7 @@ final class UnitTable {
   void releaseUnit(HeldUnit unit) {
     unit.owner = HeldUnit.Owner.OTHER;
     unit.ownedEpochId = -1;
+    unit.awaitsBackups = false;
     unit.isRequested = false;
     board.removeOwnedUnit(unit.index);
   }

@@ -30,7 +30,7 @@ class RepeatedLossTest {
         () -> fixture.countRounds() >= endRound || fixture.harness.isFinished());
   }
 
-  /** A replacement that comes just before the next loss has no backups, so checkpoints serve. */
+  /** A replacement that comes just before the next loss has no backups, but a third worker has. */
   @ParameterizedTest
   @ValueSource(ints = {0, ROUNDS_PER_LOSS})
   void convergesWhileEachWorkerIsReplacedAfter(int vacantRounds) {
@@ -46,9 +46,7 @@ class RepeatedLossTest {
     }
 
     fixture.awaitCertifiedRanks();
-    assertThat(fixture.listRecoveries())
-        .extracting(Epoch::getSnapshot)
-        .contains(Epoch.Snapshot.CHECKPOINT);
+    assertThat(fixture.countRounds()).isLessThan(8 * ROUNDS_PER_LOSS);
   }
 
   /** Without any loss, a unit has one backup in 16 tasks. */
