@@ -92,6 +92,12 @@ public final class PointRows {
     return partition.dimensionCount();
   }
 
+  /** Returns whether all rows can probably be read without the disk. */
+  public boolean isResident() {
+    MemorySegment values = partition.getStoredValues();
+    return !values.isMapped() || values.isLoaded();
+  }
+
   /**
    * Loads the first {@code count} of {@code rows} into the CPU cache. Java has no prefetch
    * instruction, but a loop this short keeps dozens of cache misses in flight.

@@ -163,6 +163,13 @@ public final class GroupScreen {
     }
   }
 
+  /** Copies the norms of the points to {@code norms[offset...]}. */
+  public void copyNorms(float[] norms, int offset) {
+    for (int index = 0; index < panels.length; index++) {
+      System.arraycopy(panels[index].norms, 0, norms, offset + index * WIDTH, WIDTH);
+    }
+  }
+
   /**
    * Finds the candidates among the centroids from {@code fromCentroid}, a multiple of {@link
    * Panel#MAX_WIDTH}, to before {@code toCentroid}.

@@ -313,6 +313,10 @@ public final class PartitionSearch {
 
     private @Nullable GroupBounds @Nullable [] bounds;
     private @Nullable PanelBounds @Nullable [] panelBounds;
+
+    /** Whether each row is read for the float32 distance to its label. */
+    private boolean limitsThresholds;
+
     private boolean isPanelCacheAdmitted;
     private boolean hasPanels;
     private long scoreCount;
@@ -343,6 +347,8 @@ public final class PartitionSearch {
       } else {
         cachedPanelBounds.clear();
       }
+      limitsThresholds =
+          bounds != null && projection != null && multiplier.isCoarse() && rows.isResident();
       boolean isTiled = rows.getDimensionCount() <= RowOrder.MAX_TILED_DIMENSION_COUNT;
       boolean canSort = isTiled || (pruning != Pruning.UNSORTED && hasLabels);
       if (bounds == null || isSorted || !canSort || centroidCount <= 4 * Panel.MAX_WIDTH) {
@@ -380,15 +386,20 @@ public final class PartitionSearch {
 
     private void sortByScore() {
       float[] scores = new float[order.length];
+      float[] norms = new float[order.length];
       for (int group = 0; group < groupCount; group++) {
         loadGroups(group, 1);
         screen.screenLabels(encoding);
         screen.copyThresholds(scores, group * groupRowCount);
+        screen.copyNorms(norms, group * groupRowCount);
       }
       int[] newIndexes =
           context.shape.sortsByLabel()
               ? RowOrder.sortByScoreAndLabel(scores, groupRowCount, createBisection())
               : RowOrder.sortByScore(scores);
+      if (panelBounds != null) {
+        RowOrder.sortGroupsByNorm(newIndexes, norms, groupRowCount);
+      }
       int[] oldOrder = order.clone();
       for (int oldIndex = 0; oldIndex < order.length; oldIndex++) {
         order[newIndexes[oldIndex]] = oldOrder[oldIndex];
@@ -434,7 +445,7 @@ public final class PartitionSearch {
         hasOverflowed = true;
         chooseLabels(screen.getBatch(panel), columns, firstIndex + panel * WIDTH);
       });
-      if (bounds != null && usesPrefixes && multiplier.prefersPanelBounds()) {
+      if (limitsThresholds && usesPrefixes) {
         limitThresholdsToLabels(firstIndex, loadedPanels.length * WIDTH);
       }
       if (bounds == null) {

@@ -58,6 +58,23 @@ final class RowOrder {
     return newIndexes;
   }
 
+  /**
+   * Changes {@code newIndexes} so that the columns of each group ascend by their {@code norms}. A
+   * panel's bounds loosen in proportion to its largest norm.
+   */
+  static void sortGroupsByNorm(int[] newIndexes, float[] norms, int groupRowCount) {
+    long[] keys = new long[newIndexes.length];
+    for (int column = 0; column < keys.length; column++) {
+      keys[newIndexes[column]] = createKey(norms[column], column);
+    }
+    for (int first = 0; first < keys.length; first += groupRowCount) {
+      Arrays.sort(keys, first, Math.min(keys.length, first + groupRowCount));
+    }
+    for (int index = 0; index < keys.length; index++) {
+      newIndexes[(int) keys[index]] = index;
+    }
+  }
+
   /** Cuts the rows into slabs along the first dimension, each slab along the second, and so on. */
   static void sortByPosition(PointRows rows, int[] order) {
     float[] point = new float[rows.getDimensionCount()];
