@@ -3,6 +3,8 @@ package io.stagger.worker.graphimport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.generator.graph.GraphGenerator;
+import io.stagger.generator.graph.GraphShape;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.worker.node.StageHarness;
 import java.io.IOException;
@@ -76,6 +78,29 @@ class ImportFaultsTest {
     assertThat(fixture.readEdgeLines(fixture.harness.awaitFinalCommit())).isEqualTo(lines);
     assertThat((double) fixture.harness.getSimulator().nanoTime())
         .isLessThan(1.5 * (double) undisturbed.harness.getSimulator().nanoTime());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"range", "cluster"})
+  void unitsThatAreRebuiltFromRepeatedInputsHaveTheSameBlocks(String partitioner)
+      throws IOException {
+    Files.delete(directory.resolve("edges"));
+    new GraphGenerator(GraphShape.WEB, 700_000, 5).writeShard(directory.resolve("edges"), 6, 0, 1);
+    ImportFixture undisturbed = createFixture(partitioner);
+    List<ByteBuffer> expected = readBlocks(undisturbed, undisturbed.importGraph());
+    ImportFixture fixture = createFixture(partitioner);
+
+    fixture.startImport();
+    fixture.harness.runUntil(() -> taskNames.contains("build"));
+    fixture.harness.getProcess(1).setSlowdown(20);
+    fixture.harness.getNetwork().setSendNanosPerByte(fixture.harness.getWorker(1).getHost(), 5_000);
+    Manifest manifest = fixture.harness.awaitFinalCommit();
+
+    long slowHolder = fixture.harness.getWorker(1).getIncarnation();
+    assertThat(manifest.getEntriesList())
+        .filteredOn(entry -> entry.getBlock().getHolders(0) == slowHolder)
+        .hasSizeLessThan(manifest.getEntriesCount() / WORKER_COUNT - 2);
+    assertThat(readBlocks(fixture, manifest)).isEqualTo(expected);
   }
 
   @ParameterizedTest
