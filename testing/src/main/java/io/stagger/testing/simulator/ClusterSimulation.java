@@ -33,7 +33,7 @@ import java.util.random.RandomGenerator;
  *
  * <p>The last 300 of each 1,000 seeds also have a {@link StragglerSchedule}, more faults, exports
  * and a breadth-first search. The last 20 have a large cluster. From 940 to 959, k-means uses panel
- * bounds.
+ * bounds. From 600 to 699, the stragglers come with a {@link DegradationSchedule}.
  */
 public final class ClusterSimulation {
   private static final String JOB_JSON = "{\"%s\": 1}".formatted(StagedOutput.JOB_FILE_FIELD);
@@ -45,6 +45,7 @@ public final class ClusterSimulation {
   private final FaultInjector faults;
   private final SimulatedClient client;
   private final boolean hasStragglers;
+  private final boolean hasDegradedWorkers;
   private final boolean hasExport;
   private final boolean usesPanelBounds;
   private final boolean hasTinySplits;
@@ -56,7 +57,8 @@ public final class ClusterSimulation {
     this.machineCount = machineCount;
     boolean isLarge = seed % 1000 >= 980;
     hasExport = seed % 1000 >= 700;
-    hasStragglers = hasExport && !isLarge;
+    hasDegradedWorkers = seed % 1000 >= 600 && !hasExport;
+    hasStragglers = hasDegradedWorkers || (hasExport && !isLarge);
     usesPanelBounds = seed % 1000 >= 940 && seed % 1000 < 960;
     hasTinySplits = hasStragglers && !usesPanelBounds && seed % 3 == 0;
     simulator = new Simulator(seed);
@@ -116,10 +118,15 @@ public final class ClusterSimulation {
     }
     StragglerSchedule stragglers =
         hasStragglers ? new StragglerSchedule(simulator, cluster, faults) : null;
+    DegradationSchedule degradation =
+        hasDegradedWorkers ? new DegradationSchedule(simulator, cluster) : null;
     String pageRankId = runJob(pageRankSpec, pageRank);
     String kMeansId = runJob(kMeansSpec, kMeans);
     if (stragglers != null) {
       stragglers.stop();
+    }
+    if (degradation != null) {
+      degradation.stop();
     }
 
     cluster.listNodes().forEach(NodeSlot::losePower);

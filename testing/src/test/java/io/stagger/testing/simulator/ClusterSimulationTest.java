@@ -15,7 +15,7 @@ class ClusterSimulationTest {
   static LongStream listSeeds() {
     return Stream.of(
             LongStream.range(0, 400),
-            LongStream.range(700, 720),
+            LongStream.range(680, 720),
             LongStream.range(940, 943),
             LongStream.rangeClosed(965, 980))
         .flatMapToLong(seeds -> seeds);

@@ -1,22 +1,20 @@
 package io.stagger.worker.health;
 
+import io.stagger.transport.ForwardingNetwork;
 import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
 import io.stagger.transport.Service;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
  * A worker's network, with a count of the sent bytes and with echo requests. A request and its
  * reply use the connection of a service, so they wait behind that service's earlier messages.
  */
-final class MeteredNetwork implements Network {
+final class MeteredNetwork extends ForwardingNetwork {
   /** No service sends this prefix: it is neither an attempt's id nor a Protocol Buffers message. */
   private static final byte[] ECHO_PREFIX = "\377echo".getBytes(StandardCharsets.ISO_8859_1);
 
@@ -24,13 +22,12 @@ final class MeteredNetwork implements Network {
   private static final byte REQUEST = 0;
   private static final byte REPLY = 1;
 
-  private final Network network;
   private final BiConsumer<Peer, Service> onSend;
   private final LongConsumer onEchoReply;
   private long sentByteCount;
 
   MeteredNetwork(Network network, BiConsumer<Peer, Service> onSend, LongConsumer onEchoReply) {
-    this.network = network;
+    super(network);
     this.onSend = onSend;
     this.onEchoReply = onEchoReply;
   }
@@ -81,35 +78,5 @@ final class MeteredNetwork implements Network {
     sentByteCount += (long) header.length + payload.remaining();
     network.send(target, service, header, payload);
     onSend.accept(target, service);
-  }
-
-  @Override
-  public long getReceivedByteCount() {
-    return network.getReceivedByteCount();
-  }
-
-  @Override
-  public Peer getLocalPeer() {
-    return network.getLocalPeer();
-  }
-
-  @Override
-  public void keepConnected(Map<Service, List<Peer>> peers) {
-    network.keepConnected(peers);
-  }
-
-  @Override
-  public void setBusySignal(Peer target, byte[] header) {
-    network.setBusySignal(target, header);
-  }
-
-  @Override
-  public void probeAddress(Peer peer, Consumer<Boolean> onResult) {
-    network.probeAddress(peer, onResult);
-  }
-
-  @Override
-  public void setExitListener(Consumer<Peer> listener) {
-    network.setExitListener(listener);
   }
 }

@@ -208,7 +208,11 @@ public final class DegradedWorkerPolicy {
           suspect,
           rate -> {
             testedSuspects.remove(suspect);
-            history.recordLatePeer(tester.getInfo().getIncarnation(), rate > 0, tick);
+            long peer = tester.getInfo().getIncarnation();
+            // A relay carries the test across a recorded cut.
+            if (rate > 0 && isIntactLink(suspect.getIncarnation(), peer)) {
+              history.recordLatePeer(peer, /* isAnswered= */ true, tick);
+            }
           });
     }
   }
