@@ -74,3 +74,5 @@ A model that wrote none of them read these in the same way. Every restored case 
 `ChurnSimulationTest` checks answers under churn, and hardly bounds the time. Its 40 jobs take 8 to 63 s against a limit of 480 s, and lose 2 to 16 workers. With a slowdown of 300 instead of 60, which also slows the disks, 14 of 20 jobs gave the right answer after 17 to 105 losses. The other six (PageRank seed 7, k-means seeds 2 to 5 and 8) were still running at the limit. With seed 8, the workers kept computing, but committed no round after 160 s. Its wait reason named a dead holder of the attachment, although two to five copies were alive. The cause is unknown, and `kMeansWithLongRoundsCompletes` is expected to fail.
 
 `NettyNetworkTest.dropsMessagesForAnotherIncarnationAndReportsItsExit` was wrong, and its replacement in d3ea1ba1 is accepted: messages can use the receiver's new connection before the sender's own one opens and reports the exit, and the report (a hint) is withheld only while the sender's connection attempts fail. With two I/O threads under CPU load, the old test failed 369 of 2,104 runs and the new one 0 of 899, and its unchanged assertion still detects a duplicate report (238 of 267 runs without the check of `absentIncarnations`, including all 69 without I/O threads).
+
+`GroupFaultTest.completesWhileBothHoldersOfAUnitArePaused` and `.completesWhileTheLinksBetweenTwoGroupsAreCut` were expected to fail, on a fake leader that reacts to neither a silent worker nor a report. Only a third holder or a second route inside the graph runtime could have passed there, and [the chosen design](network-cuts.md) handles both faults in the leader. `GroupFaultScenarioTest` has them under the same names with the real leader: nine workers, groups of three, a tolerance of 1e-10, the fault after two rounds, and 30 s. The graph and the task durations are those of the cluster simulator. A second reader (model) accepted the replacement.

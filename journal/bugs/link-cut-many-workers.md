@@ -1,8 +1,8 @@
-# A broken link between two machines with many workers stalls a job (open)
+# A cut between two hosts or failure domains restarted a job for minutes
 
-- **Found by:** independent tester (model), core.
-- **Symptom:** two of four machines could not reach each other. A PageRank of a few seconds took 253 s and 8 attempts with 8 workers on each, and 566 s and 17 attempts with 26. No data is lost.
-- **Cause:** `BrokenLinkPolicy` tracks pairs of workers. Each attempt of 35 s excludes one or two, and the next one uses other pairs. Evidence expires after 10 minutes.
-- **Not attempted:** tracking pairs of hosts. One worker's blocked port would then exclude a whole healthy machine for 10 minutes. The exclusion of single workers would also have to become one of whole hosts, or it takes workers from both. That needs its own fault tests.
-- **Workaround:** repair the link, or stop the workers of one of the two machines.
-- **Test, expected to fail:** `PartialCutScenarioTest.importCompletesAlthoughTwoHostsWithManyWorkersCannotReachEachOther`.
+- **Found by:** independent testers (model), core and limits, and a design review (model).
+- **Symptom:** with two of four machines cut from each other, a PageRank of a few seconds took 253 s and 8 attempts with 8 workers on each, and 566 s and 17 attempts with 26. With two failure domains cut, it was in its ninth attempt after 300 s. No data was lost.
+- **Cause:** `BrokenLinkPolicy` knew only the pairs of workers that an attempt had waited for during 34 s, and only in the leader's memory. It restarted at the first such pair, and the next attempt used others. On a tie it excluded the healthy end.
+- **Fix:** the leader probes a silent link, finds both sides of the cut and stores them. Jobs lose one side as if it were down, or relay their messages. See [network cuts](../network-cuts.md), which also has the failed attempts.
+- **Cost:** about 9 s for the first job of a cut, and the excluded side idles until 35 s after it heals. A healthy cluster sends no probe. New log entries and messages.
+- **Test:** `PartialCutScenarioTest.importCompletesAlthoughTwoHostsWithManyWorkersCannotReachEachOther`, `DomainCutScenarioTest`, `ExclusionScenarioTest`, `CutSimulationTest`.
