@@ -4,13 +4,13 @@ import io.stagger.api.exact.ModelStatus.Phase;
 import io.stagger.api.exact.ParallelLoop;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.runtime.EventLoop;
-import io.stagger.worker.exact.commit.ResultCommitter;
 import io.stagger.worker.exact.map.SliceBatch;
 import io.stagger.worker.exact.proto.Annotations;
 import io.stagger.worker.exact.proto.RoleHints;
 import io.stagger.worker.exact.reduce.AllReduce;
 import io.stagger.worker.exact.reduce.Fanout;
 import io.stagger.worker.exact.reduce.PartialSums;
+import io.stagger.worker.exact.state.ResultBlocks;
 import io.stagger.worker.exact.state.RoundState;
 import io.stagger.worker.exact.state.RowPool;
 import io.stagger.worker.runtime.Checkpointer;
@@ -37,9 +37,7 @@ final class BatchPublisher {
     void onFirstBatchSent(long nanos);
   }
 
-  /** A batch whose result blocks are durable. It may have become owned since it was sent. */
-  private record StoredBatch(
-      SliceBatch batch, List<ByteBuffer> shards, List<BlockRef> blocks, boolean wasBackup) {}
+  private record StoredBatch(SliceBatch batch, List<ByteBuffer> shards, List<BlockRef> blocks) {}
 
   private final EventLoop loop;
   private final Topology topology;
@@ -105,25 +103,17 @@ final class BatchPublisher {
   }
 
   /**
-   * Sends the backups again that have become owned. If a result block has no holder left, it also
-   * writes the blocks of that batch again. The leader repairs one that has a single holder.
+   * Writes the result blocks of a batch again if one has no holder left. The leader repairs those
+   * with a single holder.
    */
   void onWorkersLost() {
-    boolean hasLostBlock =
-        sentBatches.stream()
-            .anyMatch(stored -> !ResultCommitter.areAvailable(topology, stored.blocks()));
-    if (hasLostBlock) {
-      allReduce.retractSums();
+    if (sentBatches.stream().allMatch(sent -> ResultBlocks.areAvailable(topology, sent.blocks()))) {
+      return;
     }
-    List<StoredBatch> previousBatches = List.copyOf(sentBatches);
+    allReduce.retractSums();
+    List<StoredBatch> retracted = List.copyOf(sentBatches);
     sentBatches.clear();
-    for (StoredBatch stored : previousBatches) {
-      if (hasLostBlock || stored.wasBackup() != stored.batch().isBackup()) {
-        contributeBatch(stored.batch(), stored.shards(), stored.blocks());
-      } else {
-        sentBatches.add(stored);
-      }
-    }
+    retracted.forEach(sent -> contributeBatch(sent.batch(), sent.shards(), sent.blocks()));
   }
 
   private void encodeBatch(SliceBatch batch) {
@@ -172,11 +162,11 @@ final class BatchPublisher {
   }
 
   private void contributeBatch(SliceBatch batch, List<ByteBuffer> shards, List<BlockRef> blocks) {
-    if (!ResultCommitter.areAvailable(topology, blocks)) {
+    if (!ResultBlocks.areAvailable(topology, blocks)) {
       storeResults(batch, shards);
       return;
     }
-    sentBatches.add(new StoredBatch(batch, shards, blocks, batch.isBackup()));
+    sentBatches.add(new StoredBatch(batch, shards, blocks));
     Annotations annotations =
         Annotations.newBuilder()
             .setRoleHints(listener.createRoleHints())

@@ -149,7 +149,8 @@ final class RoundDriver<M>
             detector,
             channel,
             ReduceRouter.countShards(topology, context.getAssignment(), job.estimateSumBytes()));
-    allReduce = new AllReduce<>(router, executor, layout.getSliceCount(), firstState, this);
+    allReduce =
+        new AllReduce<>(router, topology, executor, layout.getSliceCount(), firstState, this);
     publisher =
         new BatchPublisher(
             loop,
@@ -193,7 +194,7 @@ final class RoundDriver<M>
       return;
     }
     result.onWorkersLost();
-    IntStream.of(lostWorkers).forEach(allReduce::removeWorker);
+    allReduce.removeWorkers(lostWorkers);
     ownership.applyPlacement(previous, current);
     store.addHomePartitions();
     IntStream.of(lostWorkers).forEach(stealer::removePeer);
@@ -252,8 +253,8 @@ final class RoundDriver<M>
         balanceLoad();
       }
     }
-    if (scheduler.isWaiting() && !stealer.isExpectingGrant()) {
-      scheduler.sealBatchIfWaiting();
+    if (scheduler.canSealBatches() && !stealer.isExpectingGrant()) {
+      scheduler.sealBatches();
     }
     // All workers wait for the root of a single shard, which needs all of its threads.
     if (!models.hasNextState() && !(state.hasSingleShard() && router.isFirstRoot())) {
@@ -321,6 +322,7 @@ final class RoundDriver<M>
     }
     switch (message.getBodyCase()) {
       case PARTIAL -> onPartial(sender, message, payload);
+      case PARTIAL_COPY -> allReduce.onPartialCopy(sender, message.getPartialCopy(), payload);
       case UPDATE -> allReduce.onUpdate(new ShardUpdate(message.getUpdate(), payload));
       case TOTAL_REQUEST -> allReduce.onTotalRequest(sender, message.getTotalRequest());
       case TOTAL_COPY -> allReduce.onTotalCopy(sender, message.getTotalCopy(), payload);

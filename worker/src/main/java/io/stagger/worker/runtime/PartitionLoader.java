@@ -46,11 +46,6 @@ public final class PartitionLoader<T> {
     return findLoaded(partition) != null || blocks.isLocal(getBlockId(partition));
   }
 
-  /** Returns the workers that hold {@code partition}, or that import is sending it to. */
-  public int[] listHolders(int partition) {
-    return blocks.listHolderWorkers(blockOfPartition.apply(partition));
-  }
-
   public @Nullable T findLoaded(int partition) {
     Object cached = jobCache.get(getBlockId(partition));
     return type.isInstance(cached) ? type.cast(cached) : null;

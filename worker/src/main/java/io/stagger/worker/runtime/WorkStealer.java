@@ -269,7 +269,7 @@ public final class WorkStealer {
     peer.endNanos = loop.nanoTime() + message.getRemainingNanos();
     peer.nanosPerWork = message.getNanosPerWork();
     switch (message.getBodyCase()) {
-      case REQUEST -> sendGrant(peer, selectUnits(peer, message.getRequest()));
+      case REQUEST -> sendGrant(peer, message.getRequest());
       case GRANT -> onGrant(peer, message.getGrant(), payload);
       case BODY_NOT_SET -> peer.deniedRound = -1;
     }
@@ -296,6 +296,7 @@ public final class WorkStealer {
     StealRequest.Builder request =
         StealRequest.newBuilder()
             .setMovedNanosPerWork(workload.estimateMovedNanosPerWork())
+            .setBatchIndex(workload.getBatchIndex())
             .setMaxWork(workload.getAcceptableWork())
             .setVictimCount((int) victimCount)
             .addAllPartitions(preparePartitions(victim));
@@ -362,7 +363,8 @@ public final class WorkStealer {
     return topology.getWorker(worker).getThreadCount();
   }
 
-  private void sendGrant(Peer thief, int[] units) {
+  private void sendGrant(Peer thief, StealRequest request) {
+    int[] units = selectUnits(thief, request);
     if (units.length == 0) {
       channel.send(thief.worker, describeLoad(thief).setGrant(Grant.getDefaultInstance()).build());
       return;
@@ -374,6 +376,7 @@ public final class WorkStealer {
     }
     workload.releaseUnits(
         units,
+        request.getBatchIndex(),
         states -> {
           if (!thief.equals(peers.get(thief.worker))) {
             // The thief is lost and its units have returned. Its slot may have another worker.

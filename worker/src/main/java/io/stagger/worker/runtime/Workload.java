@@ -30,6 +30,9 @@ public interface Workload {
   /** Returns the time by which a move must shorten this worker's round, to be worth its risk. */
   long getMinGainNanos();
 
+  /** Returns the index of the batch of this round's results that a granted unit would join. */
+  int getBatchIndex();
+
   /** Lists the units of other workers whose partitions this worker holds. */
   IntStream streamStealableUnits();
 
@@ -42,8 +45,10 @@ public interface Workload {
   /**
    * Stops work on {@code units}, which have a new owner, and passes on one state for each. Their
    * total size must be under 2 GiB.
+   *
+   * @param batchIndex the new owner's {@link #getBatchIndex}
    */
-  void releaseUnits(int[] units, Consumer<List<ByteBuffer>> onStates);
+  void releaseUnits(int[] units, int batchIndex, Consumer<List<ByteBuffer>> onStates);
 
   /** Starts work on {@code units}, which {@code previousOwner} released in {@code round}. */
   void acceptUnits(int previousOwner, int round, int[] units, List<ByteBuffer> states);

@@ -93,6 +93,33 @@ class LossCostTest {
     scenario.finishAndVerify();
   }
 
+  /** A joiner needs about 2.5 s for its share of a loss, and a worker is lost every 1.1 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8})
+  void roundsEndAlthoughEachRebuildOutlastsTheNextLoss(int groupSize) {
+    int workerCount = 8;
+    ExactScenario scenario = new ExactScenario(3, workerCount, 10);
+    scenario.harness.useGrid(groupSize);
+    scenario.useShardedJob(100 << 20, 1);
+    scenario.rebuildMicros = 50_000;
+    scenario.startAttempt();
+    scenario.runUntilRound(3);
+
+    int lossCount = 0;
+    for (; !scenario.harness.isFinished() && lossCount < 60; lossCount++) {
+      int slot = lossCount % workerCount;
+      scenario.harness.killWorker(slot);
+      scenario.harness.getSimulator().runFor(Duration.ofMillis(100));
+      scenario.harness.bindWorker(slot);
+      scenario.harness.getProcess(slot).setSlowdown(5);
+      scenario.harness.getProcess((slot + workerCount - 2) % workerCount).setSlowdown(1);
+      scenario.harness.getSimulator().runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(lossCount).isLessThan(25);
+    scenario.finishAndVerify();
+  }
+
   /** All other workers have then sent their sums of {@code round}. */
   private static ExactScenario runUntilSlowWorkerIsAwaited(int groupSize, int round) {
     ExactScenario scenario = createScenario(groupSize);

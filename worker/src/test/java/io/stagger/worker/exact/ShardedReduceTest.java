@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -236,6 +237,32 @@ class ShardedReduceTest {
   void sendsDenseSumsOnce() {
     assertThat(runWithPadding(1 << 18).deliveries)
         .noneMatch(delivery -> delivery.message().getPartial().getStreamed());
+  }
+
+  @Test
+  void backupsReplaceAThiefThatPausesBetweenTwoBatches() {
+    ExactScenario scenario = createScenario(new StageHarness(13, 2), 2, 16);
+    scenario.useShardedJob(LARGE_SUM_BYTES, 1);
+    scenario.harness.getProcess(0).setSlowdown(1.3);
+    scenario.startAttempt();
+    runUntilDelivery(scenario, delivery -> delivery.message().getUpdate().getRound() == 4);
+    scenario.harness.getSimulator().runFor(Duration.ofMillis(50));
+    scenario.harness.getProcess(0).pause();
+    runUntilDelivery(scenario, delivery -> delivery.message().getPartial().getRound() == 5);
+    scenario.harness.getProcess(0).resume();
+    runUntilDelivery(scenario, delivery -> delivery.receiver() == 1 && delivery.getGrantSize() > 0);
+
+    scenario.harness.getProcess(1).pause();
+
+    runUntilDelivery(scenario, delivery -> delivery.message().getSenderRound() == 6);
+    scenario.harness.getProcess(1).resume();
+    scenario.finishAndVerify();
+  }
+
+  private static void runUntilDelivery(
+      ExactScenario scenario, Predicate<ExactScenario.Delivery> condition) {
+    scenario.deliveries.clear();
+    scenario.harness.runUntil(() -> scenario.deliveries.stream().anyMatch(condition));
   }
 
   @Test

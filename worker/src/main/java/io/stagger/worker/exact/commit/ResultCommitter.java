@@ -3,6 +3,7 @@ package io.stagger.worker.exact.commit;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.runtime.EventLoop;
+import io.stagger.worker.exact.state.ResultBlocks;
 import io.stagger.worker.exact.state.RoundState;
 import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.stage.StageControl;
@@ -36,16 +37,6 @@ public final class ResultCommitter<M> {
     this.control = control;
   }
 
-  /**
-   * Returns whether each of {@code blocks} has a live holder, from which the leader can copy it.
-   */
-  public static boolean areAvailable(Topology topology, List<BlockRef> blocks) {
-    return blocks.stream()
-        .allMatch(block ->
-            block.getHoldersList().stream()
-                .anyMatch(holder -> topology.getPlacement().findSlot(holder) >= 0));
-  }
-
   public void onFinishedState(RoundState<M> state) {
     finishedState = state;
     commitIfReady();
@@ -64,7 +55,10 @@ public final class ResultCommitter<M> {
   private void commitIfReady() {
     RoundState<M> state = finishedState;
     List<BlockRef> blocks = sliceBlocks;
-    if (isCommitting || state == null || blocks == null || !areAvailable(topology, blocks)) {
+    if (isCommitting
+        || state == null
+        || blocks == null
+        || !ResultBlocks.areAvailable(topology, blocks)) {
       return;
     }
     isCommitting = true;

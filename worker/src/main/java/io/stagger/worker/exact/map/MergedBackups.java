@@ -4,8 +4,10 @@ import io.stagger.api.exact.RowTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.IntPredicate;
@@ -19,8 +21,12 @@ import java.util.stream.Stream;
  * again, unless it has become the owner of the whole batch.
  */
 final class MergedBackups {
-  /** Other workers' sums probably cover either all or none of the slices with one key. */
-  record Key(int owner, int home, List<Integer> holders) {}
+  /**
+   * The sums that an owner has sent probably cover either all or none of the slices with one key.
+   *
+   * @param isLate whether the slice joined the owner's last batch, after that owner had sent one
+   */
+  private record Key(int owner, boolean isLate) {}
 
   /** With 128 slices for each thread, separate backups take at most 4 MiB for each thread. */
   private static final int MAX_SEPARATE_TABLE_BYTES = 32 << 10;
@@ -32,9 +38,12 @@ final class MergedBackups {
   private final SequencedMap<Key, SliceBatch> openBatches = new LinkedHashMap<>();
   private final BitSet mergedSlices = new BitSet();
 
-  /** The batches that have become owned while they were open. They take no further slice. */
-  private final List<SliceBatch> promotedBatches = new ArrayList<>();
+  /**
+   * For each slice that this worker has granted in this round, the thief's batch that it joined.
+   */
+  private final Map<Integer, Integer> batchIndexesBySlice = new HashMap<>();
 
+  private final Map<Integer, Integer> lastBatchIndexesByThief = new HashMap<>();
   private final List<SliceBatch> sealedBatches = new ArrayList<>();
 
   /** Returns whether a job's tables may be too large for each thread to fill one of its own. */
@@ -53,7 +62,16 @@ final class MergedBackups {
     return byteCount > MAX_SEPARATE_TABLE_BYTES;
   }
 
-  SliceBatch chooseBatch(Key key) {
+  void recordGrant(int slice, int thief, int batchIndex) {
+    batchIndexesBySlice.put(slice, batchIndex);
+    lastBatchIndexesByThief.put(thief, batchIndex);
+  }
+
+  SliceBatch chooseBatch(int slice, int owner) {
+    int batchIndex = batchIndexesBySlice.getOrDefault(slice, 0);
+    Key key =
+        new Key(
+            owner, batchIndex > 0 && batchIndex == lastBatchIndexesByThief.getOrDefault(owner, 0));
     return openBatches.size() < MAX_BATCH_COUNT
         ? openBatches.computeIfAbsent(key, _ -> new SliceBatch(true, new RowTable()))
         : openBatches.getOrDefault(key, openBatches.lastEntry().getValue());
@@ -67,29 +85,29 @@ final class MergedBackups {
     mergedSlices.set(slice, isMerged);
   }
 
-  /** Marks each batch as owned whose slices are all owned and in no other batch. */
-  void promoteBatches(IntPredicate isOwned) {
-    for (SliceBatch batch :
-        Stream.concat(sealedBatches.stream(), openBatches.values().stream()).toList()) {
-      if (batch.isBackup()
-          && batch.runningSlices.stream().allMatch(isOwned)
-          && batch.getSlices().stream().allMatch(slice -> isMerged(slice) && isOwned.test(slice))) {
-        batch.markOwned();
-        mergedSlices.andNot(batch.getSlices());
-        if (openBatches.values().remove(batch)) {
-          promotedBatches.add(batch);
-        }
-      }
-    }
+  /**
+   * Forgets each batch whose slices are all owned and in no other batch, so that none of them is
+   * computed again. Returns those that were open.
+   */
+  List<SliceBatch> removeOwnedBatches(IntPredicate isOwned) {
+    List<SliceBatch> removed =
+        Stream.concat(sealedBatches.stream(), openBatches.values().stream())
+            .filter(batch -> batch.runningSlices.stream().allMatch(isOwned))
+            .filter(batch ->
+                batch.getSlices().stream()
+                    .allMatch(slice -> isMerged(slice) && isOwned.test(slice)))
+            .toList();
+    removed.forEach(batch -> mergedSlices.andNot(batch.getSlices()));
+    List<SliceBatch> open = removed.stream().filter(openBatches::containsValue).toList();
+    sealedBatches.removeAll(removed);
+    openBatches.values().removeAll(removed);
+    return open;
   }
 
   /** Removes the open batches, and returns those that cover a slice. No task may be running. */
   List<SliceBatch> sealBatches() {
     List<SliceBatch> sealed =
-        Stream.concat(promotedBatches.stream(), openBatches.values().stream())
-            .filter(batch -> !batch.getSlices().isEmpty())
-            .toList();
-    promotedBatches.clear();
+        openBatches.values().stream().filter(batch -> !batch.getSlices().isEmpty()).toList();
     openBatches.clear();
     sealedBatches.addAll(sealed);
     return sealed;

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /** The map tasks of the current round that are running, and when the round's last one will end. */
 final class RunningMaps {
@@ -38,6 +39,10 @@ final class RunningMaps {
 
   void clear() {
     tasksBySlice.clear();
+  }
+
+  IntStream streamSlices() {
+    return tasksBySlice.keySet().stream().mapToInt(Integer::intValue);
   }
 
   boolean isEmpty() {

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The sums of some slices in one round, or their change, and their results in the last round. */
 public final class SliceBatch {
-  private boolean isBackup;
+  private final boolean isBackup;
   private final RowTable sums;
   private final BitSet slices = new BitSet();
   private final List<RetainedPart> resultParts = new ArrayList<>();
@@ -23,7 +23,7 @@ public final class SliceBatch {
     this.sums = sums;
   }
 
-  /** Returns whether it covers slices that other workers own. */
+  /** Returns whether another worker's sums may cover its slices too. */
   public boolean isBackup() {
     return isBackup;
   }
@@ -48,10 +48,6 @@ public final class SliceBatch {
 
   public List<RetainedPart> listResultParts() {
     return resultParts;
-  }
-
-  void markOwned() {
-    isBackup = false;
   }
 
   void markStreamed() {

@@ -11,9 +11,11 @@ import io.stagger.worker.runtime.TaskExecutor.Priority;
 import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.stage.StageControl;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -62,12 +64,19 @@ public final class SliceScheduler<M> {
    */
   private final Map<Integer, Deque<Slice<M>>> pendingByPartition = new TreeMap<>();
 
+  /** These cannot move, because a thief would add them to its other slices. */
+  private final List<Slice<M>> pendingInherited = new ArrayList<>();
+
   private final BitSet startedSlices = new BitSet();
+
+  /** As of the last call of {@link #updatePendingSlices}. */
+  private final BitSet ownedSlices = new BitSet();
 
   private RoundState<M> state;
   private SliceBatch ownedBatch = new SliceBatch(false, new RowTable());
   private MergedBackups mergedBackups = new MergedBackups();
-  private boolean hasSealedBatch;
+  private InheritedSlices inherited = new InheritedSlices();
+  private int sealedBatchCount;
   private boolean hasBackupMemory;
 
   /** Also counts the tasks of earlier rounds. */
@@ -114,19 +123,45 @@ public final class SliceScheduler<M> {
     generation++;
     running.clear();
     modelPreparer.startRound(next);
-    hasSealedBatch = false;
+    sealedBatchCount = 0;
+    inherited = new InheritedSlices();
     ownedBatch = new SliceBatch(false, rowPool.createTable());
     mergedBackups = new MergedBackups();
     startedSlices.clear();
     updateBackupMemory();
     store.evictStaleCaches(this::isComputed);
+    if (generation == 1 && topology.getPlacement().getBindingEpoch(topology.getLocalWorker()) > 0) {
+      // A joiner owns slices before its first round only after a loss.
+      inheritNewSlices();
+    }
     updatePendingSlices();
     initialSliceCount = countPendingSlices();
   }
 
   /** Queues the slices that this worker has taken over, but for those that it has backed up. */
   public void onWorkersLost() {
-    mergedBackups.promoteBatches(ownership::isOwned);
+    for (SliceBatch batch : mergedBackups.removeOwnedBatches(ownership::isOwned)) {
+      inherited.addBatch(batch, batch.runningSlices.stream());
+      if (batch.runningSlices.isEmpty()) {
+        emitUnlessEmpty(batch);
+      }
+    }
+    inheritNewSlices();
+    updatePendingSlices();
+  }
+
+  private void inheritNewSlices() {
+    inherited.addLoss(
+        store.listSlices().stream()
+            .mapToInt(slice -> slice.id)
+            .filter(id -> ownership.isOwned(id) && !ownedSlices.get(id) && isPending(id)));
+  }
+
+  /** {@code slices} will join the batch of their thief that has {@code batchIndex}. */
+  void onSlicesGranted(int[] slices, int batchIndex) {
+    for (int slice : slices) {
+      mergedBackups.recordGrant(slice, ownership.getOwner(slice), batchIndex);
+    }
     updatePendingSlices();
   }
 
@@ -135,8 +170,16 @@ public final class SliceScheduler<M> {
     updateBackupMemory();
     pendingByPartition.clear();
     pendingCounts.clear();
+    pendingInherited.clear();
+    inherited
+        .streamSlices()
+        .filter(this::isPending)
+        .mapToObj(store::getSlice)
+        .forEach(pendingInherited::add);
+    pendingInherited.forEach(slice -> countPendingSlice(slice, 1));
     for (Slice<M> slice : store.listSlices()) {
-      if (isPending(slice.id)) {
+      ownedSlices.set(slice.id, ownership.isOwned(slice.id));
+      if (isPending(slice.id) && !inherited.contains(slice.id)) {
         Deque<Slice<M>> pending =
             pendingByPartition.computeIfAbsent(
                 ownership.getPartition(slice.id), _ -> new ArrayDeque<>());
@@ -172,18 +215,25 @@ public final class SliceScheduler<M> {
 
   /**
    * Emits the sums of the owned slices that finished since the last call, and once even if none.
-   * The merged backups follow them.
+   * The merged backups follow them. Requires {@link #canSealBatches}.
    */
-  public void sealBatchIfWaiting() {
-    if (isWaiting() && !(hasSealedBatch && ownedBatch.getSlices().isEmpty())) {
-      hasSealedBatch = true;
+  public void sealBatches() {
+    if (sealedBatchCount == 0 || !ownedBatch.getSlices().isEmpty()) {
+      sealedBatchCount++;
       SliceBatch sealed = ownedBatch;
       ownedBatch = new SliceBatch(false, rowPool.createTable());
       listener.onBatch(sealed);
     }
-    if (isWaiting()) {
-      mergedBackups.sealBatches().forEach(listener::onBatch);
-    }
+    mergedBackups.sealBatches().forEach(listener::onBatch);
+  }
+
+  /** Returns whether all maps of this round have ended, but for those of inherited slices. */
+  public boolean canSealBatches() {
+    return pendingByPartition.isEmpty() && running.streamSlices().allMatch(inherited::contains);
+  }
+
+  int getSealedBatchCount() {
+    return sealedBatchCount;
   }
 
   /** Returns whether this worker owns any slice. */
@@ -198,7 +248,7 @@ public final class SliceScheduler<M> {
 
   /** Returns whether no map is left in this round. */
   public boolean isWaiting() {
-    return pendingByPartition.isEmpty() && running.isEmpty();
+    return !hasPendingSlices() && running.isEmpty();
   }
 
   public long estimateRemainingNanos() {
@@ -220,7 +270,7 @@ public final class SliceScheduler<M> {
 
   /** Returns whether a thread has nothing to do, although others may still be mapping. */
   public boolean hasIdleThread() {
-    return pendingByPartition.isEmpty() && taskCount < executor.getThreadCount();
+    return !hasPendingSlices() && taskCount < executor.getThreadCount();
   }
 
   /** Records the time that it took to encode and send the first batch of a round. */
@@ -230,7 +280,7 @@ public final class SliceScheduler<M> {
 
   /** Returns the time to publish the open batch. Only the first of a round is large. */
   long estimatePublishNanos() {
-    return hasSealedBatch ? 0 : (long) times.getPublishNanos();
+    return sealedBatchCount > 0 ? 0 : (long) times.getPublishNanos();
   }
 
   /** Returns the time of the first task of a slice that moves here. */
@@ -271,6 +321,10 @@ public final class SliceScheduler<M> {
     return owner == topology.getLocalWorker() || needsBackups.test(owner);
   }
 
+  private boolean hasPendingSlices() {
+    return !pendingByPartition.isEmpty() || !pendingInherited.isEmpty();
+  }
+
   private int countPendingSlices() {
     return pendingCounts.values().stream().mapToInt(Integer::intValue).sum();
   }
@@ -279,8 +333,32 @@ public final class SliceScheduler<M> {
     pendingCounts.merge(slice.getMapKind(state), increment, Integer::sum);
   }
 
-  /** Takes from the partition that its thief would finish last, which leaves the most to steal. */
   private @Nullable Slice<M> removeNextSlice() {
+    Slice<M> slice = inherited.hasPriority() ? removeInheritedSlice() : removeMovableSlice();
+    if (slice != null) {
+      return slice;
+    }
+    return inherited.hasPriority() ? removeMovableSlice() : removeInheritedSlice();
+  }
+
+  private @Nullable Slice<M> removeInheritedSlice() {
+    for (Slice<M> slice : pendingInherited) {
+      if (isRunnable(slice)) {
+        pendingInherited.remove(slice);
+        countPendingSlice(slice, -1);
+        return slice;
+      }
+    }
+    return null;
+  }
+
+  private boolean isRunnable(Slice<M> slice) {
+    return !slice.isBusy
+        && store.requestPoints(ownership.getPartition(slice.id), listener::onProgress);
+  }
+
+  /** Takes from the partition that its thief would finish last, which leaves the most to steal. */
+  private @Nullable Slice<M> removeMovableSlice() {
     long remainingNanos = estimateRemainingNanos();
     Deque<Slice<M>> latest = null;
     double latestNanos = -1;
@@ -294,8 +372,7 @@ public final class SliceScheduler<M> {
         endNanos = Double.POSITIVE_INFINITY;
       }
       if ((endNanos > latestNanos || Double.isInfinite(endNanos))
-          && !pending.getFirst().isBusy
-          && store.requestPoints(entry.getKey(), listener::onProgress)) {
+          && isRunnable(pending.getFirst())) {
         latest = pending;
         latestNanos = endNanos;
       }
@@ -312,8 +389,7 @@ public final class SliceScheduler<M> {
   }
 
   private void startTask(Slice<M> slice) {
-    boolean isBackup = !ownership.isOwned(slice.id);
-    SliceBatch sharedBatch = isBackup ? chooseBackupBatch(slice.id) : ownedBatch;
+    SliceBatch sharedBatch = chooseBatch(slice.id);
     MapKind kind = slice.getMapKind(state);
     int taskGeneration = generation;
     startedSlices.set(slice.id);
@@ -341,19 +417,22 @@ public final class SliceScheduler<M> {
         });
   }
 
-  private SliceBatch chooseBackupBatch(int slice) {
-    return mergedBackups.chooseBatch(
-        new MergedBackups.Key(
-            ownership.getOwner(slice),
-            ownership.getHome(slice),
-            store.listSortedHolders(ownership.getPartition(slice))));
+  private SliceBatch chooseBatch(int slice) {
+    SliceBatch batch = inherited.findBatch(slice);
+    if (batch != null) {
+      return batch;
+    }
+    return ownership.isOwned(slice)
+        ? ownedBatch
+        : mergedBackups.chooseBatch(slice, ownership.getOwner(slice));
   }
 
   /** The task adds to {@code sharedBatch}, unless it is a backup with small sums. */
   private Callable<TaskResult> createTask(
       Slice<M> slice, PointPartition points, SliceBatch sharedBatch) {
     boolean hasOwnTable =
-        sharedBatch.isBackup() && !MergedBackups.isAlwaysMerged(state.job().estimateSumBytes());
+        !ownership.isOwned(slice.id)
+            && !MergedBackups.isAlwaysMerged(state.job().estimateSumBytes());
     RowTable sums = hasOwnTable ? new RowTable() : sharedBatch.getSums();
     Callable<Slice.Output> roundTask = slice.createRoundTask(state, points, sums);
     return () -> {
@@ -373,24 +452,34 @@ public final class SliceScheduler<M> {
       SliceBatch backup = new SliceBatch(true, result.separateSums);
       backup.addSlice(slice, result.output);
       listener.onBatch(backup);
-      return;
+    } else {
+      sharedBatch.addSlice(slice, result.output);
     }
-    sharedBatch.addSlice(slice, result.output);
-    if (sharedBatch.isBackup()) {
+    if (inherited.contains(slice)) {
+      if (inherited.removeSlice(slice)) {
+        emitUnlessEmpty(sharedBatch);
+      }
+    } else if (!sharedBatch.isBackup()) {
+      streamIfSparse(sharedBatch);
+    } else if (result.separateSums == null) {
       mergedBackups.setMerged(slice, true);
       if (ownership.isOwned(slice)) {
         updatePendingSlices();
       }
-    } else {
-      streamIfSparse(sharedBatch);
+    }
+  }
+
+  private void emitUnlessEmpty(SliceBatch batch) {
+    if (!batch.getSlices().isEmpty()) {
+      listener.onBatch(batch);
     }
   }
 
   /** Closes {@code batch} during the maps, and emits it after its last task. */
   private void streamIfSparse(SliceBatch batch) {
     // The results of the last round must be stored before the batch is sent.
-    if (batch.equals(ownedBatch)
-        && !hasSealedBatch
+    if (!batch.isStreamed()
+        && sealedBatchCount == 0
         && !pendingByPartition.isEmpty()
         && state.getPhase() != Phase.LAST_ROUND
         && streamPolicy.shouldStream(batch, initialSliceCount)) {

@@ -11,7 +11,6 @@ import io.stagger.worker.stage.StageBlocks;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -150,10 +149,6 @@ public final class SliceStore<M> {
   /** Returns the worker that most probably can steal from {@code partition}. */
   int getPeer(int partition) {
     return peersByPartition.getOrDefault(partition, topology.getPlacement().getOwner(partition));
-  }
-
-  List<Integer> listSortedHolders(int partition) {
-    return IntStream.of(loader.listHolders(partition)).sorted().boxed().toList();
   }
 
   /**

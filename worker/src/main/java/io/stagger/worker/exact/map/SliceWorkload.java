@@ -129,6 +129,11 @@ public final class SliceWorkload<M> implements Workload {
   }
 
   @Override
+  public int getBatchIndex() {
+    return scheduler.getSealedBatchCount();
+  }
+
+  @Override
   public IntStream streamStealableUnits() {
     return warmUp.isComplete() ? store.streamStealableSlices() : IntStream.empty();
   }
@@ -158,8 +163,8 @@ public final class SliceWorkload<M> implements Workload {
   }
 
   @Override
-  public void releaseUnits(int[] ids, Consumer<List<ByteBuffer>> onStates) {
-    scheduler.updatePendingSlices();
+  public void releaseUnits(int[] ids, int batchIndex, Consumer<List<ByteBuffer>> onStates) {
+    scheduler.onSlicesGranted(ids, batchIndex);
     RoundState<M> state = scheduler.getState();
     List<Slice<M>> busySlices = new ArrayList<>();
     List<Supplier<ByteBuffer>> encoders = new ArrayList<>();

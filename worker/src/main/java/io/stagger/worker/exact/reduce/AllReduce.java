@@ -5,9 +5,11 @@ import io.stagger.worker.exact.proto.Partial;
 import io.stagger.worker.exact.proto.TotalCopy;
 import io.stagger.worker.exact.proto.TotalKey;
 import io.stagger.worker.exact.proto.Update;
+import io.stagger.worker.exact.reduce.PartialCopies.Copy;
 import io.stagger.worker.exact.state.RoundState;
 import io.stagger.worker.exact.state.ShardUpdates.ShardUpdate;
 import io.stagger.worker.runtime.TaskExecutor;
+import io.stagger.worker.runtime.Topology;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,8 @@ public final class AllReduce<M> {
   private final GroupSumQueue sumQueue;
   private final int sliceCount;
   private final Listener listener;
+  private final Topology topology;
+  private final PartialCopies copies;
   private final TotalStore totals;
   private final ShardOwner<M> owner;
   private final NavigableMap<ReduceId, Roles> rolesById = new TreeMap<>();
@@ -65,6 +69,7 @@ public final class AllReduce<M> {
 
   public AllReduce(
       ReduceRouter router,
+      Topology topology,
       TaskExecutor executor,
       int sliceCount,
       RoundState<M> firstState,
@@ -73,6 +78,8 @@ public final class AllReduce<M> {
     sumQueue = new GroupSumQueue(executor);
     this.sliceCount = sliceCount;
     this.listener = listener;
+    this.topology = topology;
+    copies = new PartialCopies(router, topology);
     totals = new TotalStore(router);
     owner = new ShardOwner<>(executor, totals, firstState);
   }
@@ -85,13 +92,14 @@ public final class AllReduce<M> {
     expired.clear();
     rolesById.headMap(currentId).values().forEach(Roles::releasePartials);
     totals.startRound(state.round());
+    copies.startRound(state.round());
     owner.startRound(state);
     updateRoutes();
   }
 
   /** Adds sums of this worker to the current reduce. */
   public void contributeSums(PartialSums partial) {
-    getRoles(currentId).ownSums().sendPartial(partial);
+    contributeCopy(new Copy(currentId, partial));
   }
 
   /** Removes all sums of this worker from the current reduce. */
@@ -115,7 +123,7 @@ public final class AllReduce<M> {
                   header.getRole(),
                   role ->
                       new RootReducer(
-                          router, owner, sliceCount, id, role, listener::onResultBlocks));
+                          router, topology, owner, sliceCount, id, role, listener::onResultBlocks));
       if (header.getRetraction()) {
         root.removePartials(sender);
       } else {
@@ -133,6 +141,10 @@ public final class AllReduce<M> {
         reducer.onPartial(sender, partial);
       }
     }
+  }
+
+  public void onPartialCopy(int sender, Partial header, ByteBuffer payload) {
+    copies.onShard(sender, header, payload);
   }
 
   public void onUpdate(ShardUpdate update) {
@@ -177,12 +189,22 @@ public final class AllReduce<M> {
   }
 
   /**
-   * Forgets the partial sums of {@code lostWorker}, which would overlap those of the new owners.
-   * All other sums, and the updates, stay valid. {@link #updateRoutes} must follow.
+   * Forgets the partial sums of {@code lostWorkers}, which would overlap those of the new owners,
+   * and contributes this worker's copies of them as backups. All other sums, and the updates, stay
+   * valid. {@link #updateRoutes} must follow.
    */
-  public void removeWorker(int lostWorker) {
-    rolesById.values().forEach(roles -> roles.removeWorker(lostWorker));
-    totals.removeWorker(lostWorker);
+  public void removeWorkers(int[] lostWorkers) {
+    for (int worker : lostWorkers) {
+      rolesById.values().forEach(roles -> roles.removeWorker(worker));
+      totals.removeWorker(worker);
+    }
+    copies.removeWorkers(lostWorkers).forEach(this::contributeCopy);
+    copies.sendCopies();
+  }
+
+  private void contributeCopy(Copy copy) {
+    getRoles(copy.id()).ownSums().sendPartial(copy.partial());
+    copies.addContribution(copy);
   }
 
   private Stream<PartialSender> streamActiveSenders() {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /**
  * Chooses, among the partial sums that a reducer has received, a subset that covers no slice twice.
@@ -13,7 +14,7 @@ import java.util.SequencedMap;
  * <p>Owners' partials are disjoint, but after a failover two reducers of one group forward some of
  * the same ones. The <em>series</em> of one sender's partials therefore replaces those that it
  * overlaps, if it is more recent and adds a slice: the current reducer eventually forwards every
- * worker that answers. A backup is used if all of its slices are in a gap.
+ * worker that answers. Backups fill the remaining gap.
  */
 public final class CoverSelector {
   /** Partial sums over disjoint slices. */
@@ -62,7 +63,8 @@ public final class CoverSelector {
     return receivedSlices.cardinality();
   }
 
-  Cover selectCover() {
+  /** Uses backups only if those that {@code isUsable} accepts can cover all other slices. */
+  Cover selectCover(int sliceCount, Predicate<PartialSums> isUsable) {
     List<Cover> selectedSeries = new ArrayList<>();
     BitSet slices = new BitSet();
     for (Cover series : coversBySender.values()) {
@@ -85,11 +87,11 @@ public final class CoverSelector {
         series.partials().forEach(selection::addPartial);
       }
     }
-    for (PartialSums backup : listBackups()) {
-      if (!slices.intersects(backup.slices())) {
-        selection.addPartial(backup);
-      }
-    }
+    BitSet gap = new BitSet();
+    gap.set(0, sliceCount);
+    gap.andNot(slices);
+    ExactCover.findCover(gap, listBackups().stream().filter(isUsable).toList())
+        .ifPresent(backups -> backups.forEach(selection::addPartial));
     return selection;
   }
 }

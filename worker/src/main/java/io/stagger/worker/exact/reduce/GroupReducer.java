@@ -71,9 +71,9 @@ final class GroupReducer {
     publisher.addSubscriber(sender);
     if (!partial.isBackup()) {
       unsent.addAll(removeContributions(streamed, sender));
+      finishedSenders.set(sender);
     }
     unsent.add(new Contribution(sender, partial));
-    finishedSenders.set(sender);
     forwardReadyPartials();
   }
 

@@ -3,12 +3,15 @@ package io.stagger.worker.exact.reduce;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.worker.exact.proto.Update;
 import io.stagger.worker.exact.reduce.CoverSelector.Cover;
+import io.stagger.worker.exact.state.ResultBlocks;
+import io.stagger.worker.runtime.Topology;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Has one shard updated in one reduce, from sums that cover every slice exactly once. */
 final class RootReducer {
+  private final Topology topology;
   private final ShardOwner<?> owner;
   private final int sliceCount;
   private final ReduceId id;
@@ -24,11 +27,13 @@ final class RootReducer {
   /** {@code onResultBlocks} runs for each cover of the last round, since a loss can end one. */
   RootReducer(
       ReduceRouter router,
+      Topology topology,
       ShardOwner<?> owner,
       int sliceCount,
       ReduceId id,
       int role,
       Consumer<List<BlockRef>> onResultBlocks) {
+    this.topology = topology;
     this.owner = owner;
     this.sliceCount = sliceCount;
     this.id = id;
@@ -63,7 +68,11 @@ final class RootReducer {
     if (selector == null || selector.getReceivedSliceCount() < sliceCount) {
       return;
     }
-    Cover cover = selector.selectCover();
+    Cover cover =
+        selector.selectCover(
+            sliceCount,
+            backup ->
+                ResultBlocks.areAvailable(topology, backup.annotations().getResultBlocksList()));
     if (cover.slices().cardinality() == sliceCount) {
       PartialSums sums = PartialSums.mergeAll(cover.partials());
       startUpdate(sums);

@@ -20,7 +20,7 @@ class CoverSelectorTest {
     selector.addPartial(2, createPartial(true, 2));
     selector.addPartial(3, createPartial(true, 2));
     selector.addPartial(1, createPartial(false, 0, 1));
-    assertThat(listCoveredSlices(selector)).containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(listCoveredSlices(selector, 3)).containsExactlyInAnyOrder(0, 1, 2);
   }
 
   @Test
@@ -28,9 +28,9 @@ class CoverSelectorTest {
     CoverSelector selector = new CoverSelector();
     selector.addPartial(1, createPartial(false, 0, 1, 2));
     selector.addPartial(2, createPartial(false, 2, 3));
-    assertThat(listCoveredSlices(selector)).containsExactlyInAnyOrder(2, 3);
+    assertThat(listCoveredSlices(selector, 4)).containsExactlyInAnyOrder(2, 3);
     selector.addPartial(2, createPartial(false, 0, 1));
-    assertThat(listCoveredSlices(selector)).containsExactlyInAnyOrder(0, 1, 2, 3);
+    assertThat(listCoveredSlices(selector, 4)).containsExactlyInAnyOrder(0, 1, 2, 3);
   }
 
   @Test
@@ -39,7 +39,19 @@ class CoverSelectorTest {
     selector.addPartial(1, createPartial(false, 0, 1, 2));
     selector.addPartial(2, createPartial(false, 0, 1));
     selector.addPartial(3, createPartial(false, 2, 3));
-    assertThat(listCoveredSlices(selector)).containsExactlyInAnyOrder(0, 1, 2, 3);
+    assertThat(listCoveredSlices(selector, 4)).containsExactlyInAnyOrder(0, 1, 2, 3);
+  }
+
+  @Test
+  void findsTheBackupsThatFillAGapAmongOverlappingOnes() {
+    CoverSelector selector = new CoverSelector();
+    selector.addPartial(1, createPartial(true, 0, 1, 2));
+    selector.addPartial(1, createPartial(true, 4, 5));
+    selector.addPartial(2, createPartial(true, 0, 1));
+    selector.addPartial(2, createPartial(true, 4));
+    assertThat(listCoveredSlices(selector, 6)).isEmpty();
+    selector.addPartial(3, createPartial(true, 2, 3));
+    assertThat(listCoveredSlices(selector, 6)).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5);
   }
 
   @Test
@@ -60,14 +72,15 @@ class CoverSelectorTest {
       CoverSelector selector = new CoverSelector();
       for (Map.Entry<Integer, PartialSums> arrival : arrivals) {
         selector.addPartial(arrival.getKey(), arrival.getValue());
-        assertThat(listCoveredSlices(selector))
-            .containsExactlyInAnyOrder(selector.selectCover().slices().stream().toArray());
+        assertThat(listCoveredSlices(selector, 12))
+            .containsExactlyInAnyOrder(
+                selector.selectCover(12, _ -> true).slices().stream().toArray());
       }
     }
   }
 
-  private static int[] listCoveredSlices(CoverSelector selector) {
-    return selector.selectCover().partials().stream()
+  private static int[] listCoveredSlices(CoverSelector selector, int sliceCount) {
+    return selector.selectCover(sliceCount, _ -> true).partials().stream()
         .flatMapToInt(partial -> partial.slices().stream())
         .toArray();
   }
