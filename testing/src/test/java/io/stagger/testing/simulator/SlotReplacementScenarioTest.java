@@ -85,7 +85,9 @@ class SlotReplacementScenarioTest extends ShortageScenario {
     if (job == Job.BARRIER_PAGERANK) {
       spec.setSyncMode(SyncMode.SYNC_MODE_BARRIER);
     }
-    cluster.listWorkers().forEach(worker -> worker.setComputeSlowdown(100));
+    // k-means has few rounds, and backups continue them until the first loss is declared.
+    int slowdown = job == Job.KMEANS ? 300 : 100;
+    cluster.listWorkers().forEach(worker -> worker.setComputeSlowdown(slowdown));
     jobId = submitJob(spec.putTuning("split-bytes", "4000"));
     runUntil(() -> getJob(jobId).getAccepted() && getJob(jobId).getSummary().getRounds() > 0);
   }
