@@ -18,9 +18,9 @@ Receiving costs nothing, and the second copy of a shard is as fast to read as th
 
 | Change | The slow machine | Phase | Before | After |
 |---|---|---|--:|--:|
-| Another worker rebuilds its last units from repeated inputs | 3x slow from the start of the build | `build` | 27, by arithmetic | 14.8 |
-| | 5x | `build` | 45, by arithmetic | 17.2 |
-| | 3x, and all machines can read all files | `build` | 27, by arithmetic | 12.8 |
+| Another worker rebuilds its last units from repeated inputs | 3x slow from the start of the build | `build` | 27.8 | 14.8 |
+| | 5x | `build` | 45.5 | 17.2 |
+| | 3x, and all machines can read all files | `build` | 27.8 | 12.8 |
 | A holder may take twice its share of the phase, not of the remaining tasks | 3x from the start of `collect` | `collect` | 50 to 62 | 6.1 to 6.4 |
 | A split moves for any gain above one split's time, not for a factor of 1.3 | 3x while parsing | `parse` | 10.0 to 10.1 | 9.0 to 9.6 |
 | | | The whole import | 28.2 to 28.3 | 26.4 to 27.3 |
@@ -49,3 +49,5 @@ A surplus unit gets a home in its builder's group, so that the builder is its st
 - **One neighbor.** With each shard on two machines, the tail at 3x cannot fall below 4 s after the median.
 - **The middle phases.** In the trace of 32 machines, `collect`, `index` and `resolve` took 8.8 s for 3.4 s of tasks on four threads. The barriers took 0.1 to 0.3 s each, against 1.1 to 1.8 s on 250 machines, where the scheduler sends each result to every worker.
   `index` and `resolve` began with a fetch from all workers, which cannot end before the slowest has answered.
+- **Small imports.** Four one-core workers ranked 15 million edges in crawl order, the share of `box`, on a machine with a load of 35. The results were not verified. In two clusters of each build, the import took 4.1 and 4.2 s against 2.6 and 2.4 s in 9d369297 as the first job, and 0.9 to 1.2 s against 0.5 to 0.9 s afterward.
+  Parsing took 0.6 thread-seconds in both, the row checksum included. `build` and its copies took 0.38 of 0.86 s, and that release's iteration overlaps its import's end. The first job also compiles for 11 core-seconds against 8, with its iteration. Nothing was changed.
