@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bounds of wide groups, as they age and move between workers with other origins and kernels. */
 class GroupBoundsTest {
@@ -67,14 +68,19 @@ class GroupBoundsTest {
     assertLabelsMatch(Arrays.copyOf(rows, 150), Arrays.copyOfRange(rows, 140, 4400), 6, random);
   }
 
-  /** With only AVX2, each panel has its own bounds, and these rows take two blocks of groups. */
-  @Test
-  void matchesReferenceWithSeveralBlocks() {
+  /**
+   * With only AVX2, each panel has its own bounds, and these rows take two blocks of groups. With
+   * the larger tails, some searches give up the prefixes, and so those bounds, after the first
+   * block.
+   */
+  @ParameterizedTest
+  @ValueSource(floats = {0.1f, 0.25f})
+  void matchesReferenceWithSeveralBlocks(float tailFactor) {
     Random random = new Random(8);
     float[][] rows = sampleRows(Distribution.GAUSSIAN, 4800, 192, random);
     for (float[] row : rows) {
       for (int index = 24; index < row.length; index++) {
-        row[index] *= 0.1f;
+        row[index] *= tailFactor;
       }
     }
 

@@ -101,17 +101,17 @@ final class HalfScreen {
     RowBatch rows = screen.rows;
     int[] failures = tile.failures;
     long rowBytes = (long) prefixes.rowLength * Integer.BYTES;
-    long tileAddress =
-        prefixes.digits.address() + tile.firstCentroid * rowBytes + half * rowBytes / 2;
-    long panelAddress =
-        screen.batches[panelIndex].prefixBuffer.address + half * rowBytes / 2 * WIDTH;
+    long halfBytes = (long) prefixes.multiplier.getWordCount() / 2 * Integer.BYTES;
+    long tileAddress = prefixes.digits.address() + tile.firstCentroid * rowBytes + half * halfBytes;
+    long panelAddress = screen.batches[panelIndex].prefixBuffer.address + half * halfBytes * WIDTH;
     for (int first = 0; first < count; first += MAX_ROW_COUNT) {
       int rowCount = Math.min(MAX_ROW_COUNT, count - first);
       long rowAddress = rows.rowAddress;
       if (failures[first + rowCount - 1] - failures[first] < rowCount) {
         rowAddress = tileAddress + failures[first] * rowBytes;
       } else {
-        VectorHalves.gatherHalves(tileAddress, rowBytes, failures, first, rowCount, rowAddress);
+        VectorHalves.gatherHalves(
+            tileAddress, rowBytes, halfBytes, failures, first, rowCount, rowAddress);
       }
       kernels.multiplyRows(
           rowCount, rows, rowAddress, panelAddress, productAddress + first * ROW_BYTES);

@@ -25,7 +25,7 @@ public final class PanelBounds {
 
   final int panelCount;
 
-  /** For each panel and vector of centroids, a bit for each that the last search has multiplied. */
+  /** For each panel, a bit for each centroid that the last search has multiplied. */
   final byte[][] renewedMasks;
 
   GroupBounds group;
@@ -40,7 +40,7 @@ public final class PanelBounds {
   public PanelBounds(GroupBounds group, int rowCount) {
     this.group = group;
     panelCount = rowCount / WIDTH;
-    renewedMasks = new byte[panelCount][group.entries.length / LANES];
+    renewedMasks = new byte[panelCount][group.entries.length / Byte.SIZE];
     words = new int[countTiles(group.entries.length)][countTileWords(panelCount)];
   }
 
@@ -48,7 +48,7 @@ public final class PanelBounds {
     int panelCount = rowCount / WIDTH;
     int paddedCount = GroupBounds.getPaddedCount(centroidCount);
     return countTiles(paddedCount) * countTileWords(panelCount) * Integer.BYTES
-        + panelCount * paddedCount / LANES;
+        + panelCount * paddedCount / Byte.SIZE;
   }
 
   /** Refines {@code bounds} from now on, with surpluses of 0 unless it did so before. */
@@ -72,6 +72,20 @@ public final class PanelBounds {
 
   static int getWordOffset(int panel) {
     return panel / PANELS_PER_WORD * BoundTile.MAX_LENGTH;
+  }
+
+  /** Returns the bits of the centroids of {@code vector}, which has 8 or 16 lanes. */
+  static int readMask(byte[] masks, int vector) {
+    return LANES == Byte.SIZE
+        ? masks[vector]
+        : (masks[2 * vector] & 0xff) | (masks[2 * vector + 1] << Byte.SIZE);
+  }
+
+  static void writeMask(byte[] masks, int vector, int mask) {
+    masks[vector * (LANES / Byte.SIZE)] = (byte) mask;
+    if (LANES > Byte.SIZE) {
+      masks[2 * vector + 1] = (byte) (mask >> Byte.SIZE);
+    }
   }
 
   static int getShift(int panel) {

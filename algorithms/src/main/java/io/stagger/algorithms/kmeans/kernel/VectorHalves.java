@@ -48,8 +48,8 @@ final class VectorHalves {
         IntVector digits =
             IntVector.fromArray(INTS, prefix.words, halfLength + index)
                 .lanewise(LSHL, shift)
-                .lanewise(ASHR, Integer.SIZE - Byte.SIZE)
-                .sub(digitOffset);
+                .sub(digitOffset << (Integer.SIZE - Byte.SIZE))
+                .lanewise(ASHR, Integer.SIZE - Byte.SIZE);
         squares = digits.mul(digits).add(squares);
       }
       FloatVector.zero(FLOATS)
@@ -93,16 +93,17 @@ final class VectorHalves {
 
   /**
    * Copies half of each row {@code indexes[fromIndex...]} to the start of a row at {@code
-   * targetAddress}. It reads and writes up to three vectors more, which a later row replaces.
+   * targetAddress}. It reads and writes up to 96 bytes more, which a later row replaces.
    */
   static void gatherHalves(
       long sourceAddress,
       long rowBytes,
+      long halfBytes,
       int[] indexes,
       int fromIndex,
       int rowCount,
       long targetAddress) {
-    for (long offset = 0; offset < rowBytes / 2; offset += 4L * VECTOR_BYTES) {
+    for (long offset = 0; offset < halfBytes; offset += 2L * CACHE_LINE_BYTES) {
       long target = targetAddress + offset;
       for (int index = fromIndex; index < fromIndex + rowCount; index++) {
         long source = (sourceAddress + offset + indexes[index] * rowBytes) & ADDRESS_MASK;
@@ -111,10 +112,12 @@ final class VectorHalves {
             .intoMemorySegment(MEMORY, address, ORDER);
         IntVector.fromMemorySegment(INTS, MEMORY, source + VECTOR_BYTES, ORDER)
             .intoMemorySegment(MEMORY, address + VECTOR_BYTES, ORDER);
-        IntVector.fromMemorySegment(INTS, MEMORY, source + 2L * VECTOR_BYTES, ORDER)
-            .intoMemorySegment(MEMORY, address + 2L * VECTOR_BYTES, ORDER);
-        IntVector.fromMemorySegment(INTS, MEMORY, source + 3L * VECTOR_BYTES, ORDER)
-            .intoMemorySegment(MEMORY, address + 3L * VECTOR_BYTES, ORDER);
+        if (VECTOR_BYTES < CACHE_LINE_BYTES) {
+          IntVector.fromMemorySegment(INTS, MEMORY, source + 2L * VECTOR_BYTES, ORDER)
+              .intoMemorySegment(MEMORY, address + 2L * VECTOR_BYTES, ORDER);
+          IntVector.fromMemorySegment(INTS, MEMORY, source + 3L * VECTOR_BYTES, ORDER)
+              .intoMemorySegment(MEMORY, address + 3L * VECTOR_BYTES, ORDER);
+        }
         target += rowBytes;
       }
     }

@@ -19,18 +19,38 @@ import org.jspecify.annotations.Nullable;
  * Rows must be unsigned, so their digits have an offset.
  */
 final class VectorInt8Multiplier implements Multiplier {
+  /**
+   * With VNNI, panel bounds need 30% fewer products, which should save about a tenth of a map. They
+   * are off there, since no such CPU has timed them. Turn them on if one confirms the gain; see
+   * journal/kmeans-avx2.md.
+   */
+  private static final boolean FORCES_PANEL_BOUNDS =
+      Boolean.getBoolean("stagger.kmeans.panelBounds");
+
   private final int wordCount;
   private final int maxRowDigit;
+  private final boolean prefersPanelBounds;
   private final Int8Kernels kernels;
 
   /** Multiplies half of each row, for a {@link HalfScreen}. Only prefixes may have them. */
   private final @Nullable Int8Kernels halfKernels;
 
+  /** Rows have 7 bits exactly if oneDNN has neither VNNI nor AMX. */
   VectorInt8Multiplier(int dimensionCount, int maxRowDigit) {
-    this(dimensionCount, maxRowDigit, false);
+    this(
+        dimensionCount,
+        maxRowDigit,
+        FORCES_PANEL_BOUNDS || (maxRowDigit < Byte.MAX_VALUE && LANES == Byte.SIZE));
   }
 
-  private VectorInt8Multiplier(int dimensionCount, int maxRowDigit, boolean hasHalves) {
+  VectorInt8Multiplier(int dimensionCount, int maxRowDigit, boolean prefersPanelBounds) {
+    this(dimensionCount, maxRowDigit, prefersPanelBounds, false);
+  }
+
+  private VectorInt8Multiplier(
+      int dimensionCount, int maxRowDigit, boolean prefersPanelBounds, boolean hasHalves) {
+    // Tiles would need another configuration for the halves.
+    this.prefersPanelBounds = prefersPanelBounds && LANES >= Byte.SIZE && !OneDnn.USES_TILES;
     this.maxRowDigit = maxRowDigit;
     wordCount = Int8Kernels.padWordCount(Math.ceilDiv(dimensionCount, Integer.BYTES));
     int rowLength = EncodedCentroids.getRowLength(wordCount);
@@ -40,7 +60,7 @@ final class VectorInt8Multiplier implements Multiplier {
 
   @Override
   public Multiplier withDimensionCount(int count) {
-    return new VectorInt8Multiplier(count, maxRowDigit, prefersPanelBounds());
+    return new VectorInt8Multiplier(count, maxRowDigit, prefersPanelBounds, prefersPanelBounds);
   }
 
   /** Returns null unless the two halves of each vector are rotated separately. */
@@ -68,10 +88,9 @@ final class VectorInt8Multiplier implements Multiplier {
     return true;
   }
 
-  /** Rows have 7 bits exactly if oneDNN has neither VNNI nor AMX. */
   @Override
   public boolean prefersPanelBounds() {
-    return maxRowDigit < Byte.MAX_VALUE && LANES == Byte.SIZE;
+    return prefersPanelBounds;
   }
 
   @Override

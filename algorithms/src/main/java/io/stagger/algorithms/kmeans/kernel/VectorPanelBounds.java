@@ -30,6 +30,9 @@ import jdk.incubator.vector.VectorOperators;
  * group, with the panel's surplus, largest norm and growth.
  */
 final class VectorPanelBounds {
+  private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
+  private static final int ALL_LANES = (1 << LANES) - 1;
+
   /** For each mask of 8 lanes, a vector that starts with the indexes of its set bits. */
   private static final int[] LANES_BY_MASK = new int[(1 << Byte.SIZE) * Byte.SIZE];
 
@@ -147,15 +150,25 @@ final class VectorPanelBounds {
         forecastBits
             .min(IntVector.fromArray(INTS, tile.minBits, index))
             .intoArray(tile.minBits, index);
-        mask = (int) forecastBits.lt(1).toLong() & ~renewedMasks[firstVector + vector] & 0xff;
+        mask =
+            (int) forecastBits.lt(1).toLong()
+                & ~PanelBounds.readMask(renewedMasks, firstVector + vector)
+                & ALL_LANES;
       } else {
         bits.min(IntVector.fromArray(INTS, tile.minBits, index)).intoArray(tile.minBits, index);
-        mask = (int) bits.lt(1).toLong() & 0xff;
-        renewedMasks[firstVector + vector] = (byte) mask;
+        mask = (int) bits.lt(1).toLong() & ALL_LANES;
+        PanelBounds.writeMask(renewedMasks, firstVector + vector, mask);
       }
-      IntVector.fromArray(INTS, LANES_BY_MASK, mask * Byte.SIZE)
-          .add(index)
-          .intoArray(tile.failures, count);
+      if (LANES == Byte.SIZE) {
+        IntVector.fromArray(INTS, LANES_BY_MASK, mask * Byte.SIZE)
+            .add(index)
+            .intoArray(tile.failures, count);
+      } else {
+        LANE_INDEXES
+            .add(index)
+            .compress(VectorMask.fromLong(INTS, mask))
+            .intoArray(tile.failures, count);
+      }
       count += Integer.bitCount(mask);
     }
     return count;

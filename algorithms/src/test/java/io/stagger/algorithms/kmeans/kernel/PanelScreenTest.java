@@ -32,8 +32,8 @@ class PanelScreenTest {
   }
 
   @BeforeEach
-  void requireVectorsOfEightLanes() {
-    assumeTrue(VectorShapes.LANES == 8 && Int8SelfTest.MAX_ROW_DIGIT > 0);
+  void requireHalfKernels() {
+    assumeTrue(Int8SelfTest.MAX_ROW_DIGIT > 0 && VectorShapes.LANES >= 8 && !OneDnn.USES_TILES);
   }
 
   static IntStream listSeeds() {
@@ -76,14 +76,14 @@ class PanelScreenTest {
     int panelCount = block.searchModel();
 
     int groupCount = 0;
-    for (int vector = 0; vector < 1000 / VectorShapes.LANES; vector++) {
+    for (int index = 0; index < 1000 / Byte.SIZE; index++) {
       int mask = 0;
       for (byte[] masks : block.bounds.getFirst().renewedMasks) {
-        mask |= Byte.toUnsignedInt(masks[vector]);
+        mask |= Byte.toUnsignedInt(masks[index]);
       }
       groupCount += Integer.bitCount(mask);
     }
-    assertThat(panelCount).isPositive().isLessThan(groupCount / 2);
+    assertThat(panelCount).isPositive().isLessThan(groupCount * 2 / 3);
   }
 
   /** Points that are searched as one block, and the current centroids. */
@@ -113,7 +113,7 @@ class PanelScreenTest {
       points = sampleRows(values, rowCount, prefixLength / 2, random);
       centroids = sampleRows(values, centroidCount, prefixLength / 2, random);
       labels = new int[rowCount];
-      multiplier = new VectorInt8Multiplier(dimensionCount, 63);
+      multiplier = new VectorInt8Multiplier(dimensionCount, Int8SelfTest.MAX_ROW_DIGIT, true);
       float[][] axes = new float[prefixLength - 1][dimensionCount];
       IntStream.range(0, axes.length).forEach(axis -> axes[axis][axis] = 1);
       projection = new Projection(axes, multiplier);
@@ -196,16 +196,17 @@ class PanelScreenTest {
       }
     }
 
-    /** A centroid that moves straight at a point uses up all that a bound allows for its drift. */
+    /** Moves centroids at points or parallel to them, which uses up all that a drift allows. */
     void moveCentroids(double maxFraction, Random random) {
       centroids = centroids.clone();
       for (int centroid = 0; centroid < centroidCount; centroid += 1 + random.nextInt(3)) {
         int pointOffset = centroid % labels.length * dimensionCount;
         double fraction = random.nextDouble(-maxFraction / 4, maxFraction);
+        int weight = random.nextInt(2);
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
           int index = centroid * dimensionCount + dimension;
           centroids[index] +=
-              (float) (fraction * (points[pointOffset + dimension] - centroids[index]));
+              (float) (fraction * (points[pointOffset + dimension] - weight * centroids[index]));
         }
       }
     }
