@@ -42,9 +42,19 @@ Real processes in network namespaces, on four cores of a loaded machine, one run
 
 The results of the stored datasets were verified against the reference. The leader's log showed each full cut 8 to 9 s after the attempt had started.
 
+With 24 workers in domains of 10, 10, 2 and 2 and groups of four, PageRank took 21.0 s in one attempt with the two large domains cut, against 18.4 s without, on a machine with a load of about 70. It had been blocked in its third attempt after 100 s.
+
+In the simulator, with 250 workers and 50 of them cut from 50 others, both jobs complete from files in 9.9 to 10.2 s of virtual time, with one recorded cut and 553 to 2,062 probes. 600 random cuts of `CutSimulationTest` passed, half of them before the relays existed.
+
+| Part that was switched off | Tests that fail |
+|---|---|
+| Relays | 4 of 40: both imports from the machines' own disks, the export on the workers, and the report of an invisible input |
+| Relays and probes, which leaves the timeout of 34 s | 36 of 54 |
+
 ## Open
 
 - If no worker reaches both sides, a job that needs both waits. That includes a cluster split in two whose halves each have all copies of some block. The coordinators could relay.
 - A lookup of outputs needs every host, so a host that reaches no peer blocks it.
 - The three rounds of probes are sequential, at 2 s each. The first could be skipped when many links to few hosts fall silent together.
-- A survey of N workers opens N connections to one of them. It was not run on more than 32 workers.
+- A survey of N workers opens N connections to one of them. Its handshakes were not measured.
+- A cut that accepts connections, but drops other packets, is still found pair by pair, after 34 s. The simulator has no such fault.
