@@ -20,6 +20,7 @@ class FrequentLossScenarioTest extends EphemeralScenario {
   private static final int WORKER_COUNT = 7;
   private static final int SLOWDOWN = 200;
   private static final int MAX_LOSS_COUNT = 40;
+  private static final int MAX_ROUND_COUNT = 45;
 
   /** {@code -Dchurn.seeds=N} runs more. */
   static LongStream listSeeds() {
@@ -63,6 +64,7 @@ class FrequentLossScenarioTest extends EphemeralScenario {
     }
     assertThat(getJob(jobId).getFailure().getMessage()).isEmpty();
     assertThat(getJob(jobId).getStages(0).getAttemptCount()).isEqualTo(1);
+    assertThat(getJob(jobId).getSummary().getRounds()).isLessThan(MAX_ROUND_COUNT);
   }
 
   private void addSlowWorker() {

@@ -57,6 +57,25 @@ class OutOfMemoryScenarioTest extends CoordinatorScenario {
   }
 
   @Test
+  void aJobKeepsItsValuesWhenItMovesToMoreMemory() {
+    cluster.listWorkers().forEach(worker -> worker.setComputeSlowdown(300));
+    cluster.listWorkers().getLast().losePower();
+    simulator.runFor(Duration.ofSeconds(15));
+    String jobId = submitLargeJob(_ -> errorCount == 0);
+    awaitAttempt(jobId, 1);
+    while (client.call(service -> service.awaitJob(jobId, Duration.ZERO)).getSummary().getRounds()
+        < 3) {
+      simulator.runFor(Duration.ofMillis(100));
+    }
+
+    cluster.listWorkers().getLast().startIfStopped();
+
+    assertThat(awaitAttempt(jobId, 2).getCheckpoint().getSummary().getRounds())
+        .isGreaterThanOrEqualTo(3);
+    assertCompletesCorrectly(jobId);
+  }
+
+  @Test
   void errorsAfterTakeoversSuspendAJobWithoutProgress() {
     cluster.listWorkers().forEach(worker -> worker.getProcess().setSlowdown(1000));
     String jobId = submitLargeJob(stage -> stage.getAttempt().getChangesCount() > 0);

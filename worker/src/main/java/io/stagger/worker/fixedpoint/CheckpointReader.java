@@ -1,12 +1,14 @@
 package io.stagger.worker.fixedpoint;
 
 import io.stagger.api.result.ResultCodec;
+import io.stagger.storage.BlockContent;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.worker.fixedpoint.unit.UnitJob;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.StageBlocks;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * Reads the values of units from a checkpoint. Its blocks also have the ids, and one from another
@@ -59,26 +61,43 @@ final class CheckpointReader {
   }
 
   private void startRead(HeldUnit unit, ManifestEntry entry) {
-    int position = entry.getPartitionsList().indexOf(unit.index);
     pendingBytes += entry.getBlock().getLength();
+    Consumer<BlockContent> onContent = content -> decodeValues(unit, entry, content);
+    if (job.getJob().getFixedRoundCount() > 0) {
+      blocks.mapBlock(entry.getBlock(), onContent);
+      return;
+    }
+    // A job with a tolerance converges from any values, so only this unit starts again.
     blocks.mapBlock(
         entry.getBlock(),
-        content ->
-            executor.submitTask(
-                TaskExecutor.Priority.NORMAL,
-                "restore",
-                () ->
-                    content.decodeVerified(block ->
-                        job.getJob()
-                            .decodeResult(ResultCodec.decode(block).get(position).values())
-                            .clone()),
-                values -> {
-                  if (lacksValues(unit)) {
-                    unit.restorer = opened -> opened.setValues(values);
-                  }
-                  pendingBytes -= entry.getBlock().getLength();
-                  startReads();
-                  onEvent.run();
-                }));
+        onContent,
+        () -> {
+          unit.hasValues = true;
+          finishRead(entry);
+        });
+  }
+
+  private void decodeValues(HeldUnit unit, ManifestEntry entry, BlockContent content) {
+    int position = entry.getPartitionsList().indexOf(unit.index);
+    executor.submitTask(
+        TaskExecutor.Priority.NORMAL,
+        "restore",
+        () ->
+            content.decodeVerified(block ->
+                job.getJob()
+                    .decodeResult(ResultCodec.decode(block).get(position).values())
+                    .clone()),
+        values -> {
+          if (lacksValues(unit)) {
+            unit.restorer = opened -> opened.setValues(values);
+          }
+          finishRead(entry);
+        });
+  }
+
+  private void finishRead(ManifestEntry entry) {
+    pendingBytes -= entry.getBlock().getLength();
+    startReads();
+    onEvent.run();
   }
 }

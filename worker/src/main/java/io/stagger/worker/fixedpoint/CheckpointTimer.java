@@ -23,10 +23,14 @@ final class CheckpointTimer {
   /** Rounds can stall, so time alone suffices after this many times as many estimated steps. */
   private static final int STALL_FACTOR = 4;
 
+  /** A job that sends totals in every round only adds a write, so its delays are a quarter. */
+  private static final int EXACT_AGE_SHIFT = 2;
+
   private final EventLoop loop;
   private final LongSupplier stepNanos;
   private final long minIntervalNanos;
   private final int minIntervalSteps;
+  private final int ageShift;
   private final int halvingCount;
   private final long startNanos;
   private long snapshotNanos;
@@ -47,7 +51,8 @@ final class CheckpointTimer {
                 switches, INTERVAL_SWITCH, DEFAULT_MIN_INTERVAL_MILLIS, 0, Integer.MAX_VALUE));
     boolean isExplicit = switches.getInt(INTERVAL_SWITCH, -1) >= 0;
     minIntervalSteps = !isExplicit && mode == ExchangeMode.CHANGES ? DEFAULT_MIN_INTERVAL_STEPS : 0;
-    halvingCount = Math.min(assignment.getEarlierAttemptCount(), Long.SIZE - 1);
+    ageShift = mode == ExchangeMode.TOTALS ? EXACT_AGE_SHIFT : 0;
+    halvingCount = Math.min((1 + ageShift) * assignment.getEarlierAttemptCount(), Long.SIZE - 1);
     startNanos = loop.nanoTime();
     snapshotNanos = startNanos;
     snapshotRound = assignment.getCheckpoint().getSummary().getRounds();
@@ -55,7 +60,10 @@ final class CheckpointTimer {
 
   boolean isDue(long round) {
     long delayNanos =
-        Math.clamp(snapshotNanos - startNanos, minIntervalNanos >> halvingCount, minIntervalNanos);
+        Math.clamp(
+            (snapshotNanos - startNanos) >> ageShift,
+            minIntervalNanos >> halvingCount,
+            minIntervalNanos);
     long stepCount = (long) minIntervalSteps >> halvingCount;
     long ageNanos = loop.nanoTime() - snapshotNanos;
     return ageNanos >= delayNanos

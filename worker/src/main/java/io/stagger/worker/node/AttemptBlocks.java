@@ -284,6 +284,7 @@ final class AttemptBlocks implements StageBlocks {
     return startRead(
         store::read,
         block,
+        () -> restartWithoutHolder(block),
         content -> {
           recordRead(block, content);
           onContent.accept(content);
@@ -292,11 +293,18 @@ final class AttemptBlocks implements StageBlocks {
 
   @Override
   public Cancellable mapBlock(BlockRef block, Consumer<BlockContent> onContent) {
+    return mapBlock(block, onContent, () -> restartWithoutHolder(block));
+  }
+
+  @Override
+  public Cancellable mapBlock(
+      BlockRef block, Consumer<BlockContent> onContent, Runnable onNoHolder) {
     long startNanos = loop.nanoTime();
     return startRead(
         (_, holders, onRead, onFailure) ->
             store.mapBlock(block, holders, onDamagedMapping, onRead, onFailure),
         block,
+        onNoHolder,
         (BlockContent content) -> {
           recordRead(block, content.getSegment());
           traceIfSlow("mapping", block, startNanos);
@@ -313,13 +321,15 @@ final class AttemptBlocks implements StageBlocks {
     activity.recordBlockTransfer(store.hasBlock(block.getId()) ? 0 : content.byteSize());
   }
 
-  private <T> Cancellable startRead(ReadMethod<T> method, BlockRef block, Consumer<T> onContent) {
+  private <T> Cancellable startRead(
+      ReadMethod<T> method, BlockRef block, Runnable onNoHolder, Consumer<T> onContent) {
     AttemptLoop.Operation operation = loop.startOperation();
     tryRead(
         method,
         operation,
         block,
         listLiveWorkers(Arrays.stream(listHolderWorkers(block))),
+        onNoHolder,
         onContent);
     return operation;
   }
@@ -329,10 +339,11 @@ final class AttemptBlocks implements StageBlocks {
       AttemptLoop.Operation operation,
       BlockRef block,
       List<WorkerInfo> holders,
+      Runnable onNoHolder,
       Consumer<T> onContent) {
     BlockId id = block.getId();
     if (holders.isEmpty() && !store.hasBlock(id)) {
-      locateAndRead(method, operation, block, onContent);
+      locateAndRead(method, operation, block, onNoHolder, onContent);
       return;
     }
     operation.setStep(
@@ -346,22 +357,25 @@ final class AttemptBlocks implements StageBlocks {
             },
             cause ->
                 retryLater(
-                    operation, cause, () -> locateAndRead(method, operation, block, onContent))));
+                    operation,
+                    cause,
+                    () -> locateAndRead(method, operation, block, onNoHolder, onContent))));
   }
 
   private <T> void locateAndRead(
       ReadMethod<T> method,
       AttemptLoop.Operation operation,
       BlockRef block,
+      Runnable onNoHolder,
       Consumer<T> onContent) {
     operation.setStep(
         host.locateBlock(
             block,
             holders -> {
               if (holders.isEmpty()) {
-                restartWithoutHolder(block);
+                operation.complete(Runnable::run, onNoHolder);
               } else {
-                tryRead(method, operation, block, holders, onContent);
+                tryRead(method, operation, block, holders, onNoHolder, onContent);
               }
             }));
   }

@@ -48,6 +48,9 @@ public interface StageBlocks {
    */
   Cancellable mapBlock(BlockRef block, Consumer<BlockContent> onContent);
 
+  /** As the other {@code mapBlock}, but the attempt continues if the block has no live holder. */
+  Cancellable mapBlock(BlockRef block, Consumer<BlockContent> onContent, Runnable onNoHolder);
+
   /**
    * Has the effect of a failed verification of {@link #mapBlock}, for a file that the stage has
    * mapped itself. Unlike the other methods, it runs on any thread.

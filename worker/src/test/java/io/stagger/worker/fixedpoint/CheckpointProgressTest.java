@@ -24,8 +24,7 @@ class CheckpointProgressTest {
     fixture.nanosPerWork = 40_000;
   }
 
-  @Test
-  void completesAlthoughEachAttemptIsShorterThanTheCheckpointInterval() {
+  private void runShortAttempts() {
     for (int attempt = 0; attempt < 100 && !harness.isFinished(); attempt++) {
       harness.listCommits().stream()
           .map(StageHarness.Commit::manifest)
@@ -36,7 +35,20 @@ class CheckpointProgressTest {
     }
 
     assertThat(harness.isFinished()).isTrue();
+  }
+
+  @Test
+  void completesAlthoughEachAttemptIsShorterThanTheCheckpointInterval() {
+    runShortAttempts();
     fixture.awaitCertifiedRanks();
+  }
+
+  @Test
+  void shortAttemptsRepeatFewOfAFixedCountOfRounds() {
+    fixture.spec.removeParameters("tolerance").putParameters("rounds", "60");
+    fixture.nanosPerWork = 10_000;
+    runShortAttempts();
+    assertThat(fixture.countRounds()).isLessThan(100);
   }
 
   @Test
@@ -52,6 +64,25 @@ class CheckpointProgressTest {
     assertThat(harness.listCommits())
         .extracting(StageHarness.Commit::kind)
         .containsOnlyOnce(CommitKind.COMMIT_KIND_CHECKPOINT);
+    fixture.awaitCertifiedRanks();
+  }
+
+  @Test
+  void continuesWithoutOneBlockOfTheCheckpoint() {
+    fixture.startAttempt();
+    harness.runUntil(() -> !harness.listCommits().isEmpty());
+    fixture.assignment.setCheckpoint(harness.listCommits().getFirst().manifest());
+    fixture
+        .assignment
+        .getCheckpointBuilder()
+        .getEntriesBuilder(0)
+        .getBlockBuilder()
+        .clearHolders()
+        .getIdBuilder()
+        .setIndex(Integer.MAX_VALUE);
+
+    fixture.startAttempt();
+
     fixture.awaitCertifiedRanks();
   }
 

@@ -144,7 +144,11 @@ final class AttemptScheduler {
     if (reason == null) {
       reason = admission.findYieldReason(stage.job());
     }
-    return reason != null ? reason : outOfMemory.findRestartReason(stage, workers);
+    if (reason != null) {
+      return reason;
+    }
+    reason = outOfMemory.findRestartReason(stage, workers);
+    return reason == null || grids.tryHandOver(stage) ? null : reason;
   }
 
   private void startAttempt(JobStage stage, List<WorkerInfo> workers) {

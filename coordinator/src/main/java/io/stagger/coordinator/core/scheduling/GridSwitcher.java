@@ -1,5 +1,7 @@
 package io.stagger.coordinator.core.scheduling;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.BlockTable;
@@ -11,9 +13,11 @@ import io.stagger.storage.BlockClient;
 import io.stagger.transport.grid.SlotTable;
 import io.stagger.transport.grid.UnitSlots;
 import io.stagger.transport.proto.AttemptReport;
+import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.PlacementChange;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +36,9 @@ final class GridSwitcher {
   /** Workers that join during the copies change the plan only if they add this part of it. */
   private static final double MIN_REPLAN_GROWTH = 0.1;
 
+  /** A checkpoint of the largest graphs takes about 10 s, unless a heap is nearly full. */
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
+
   private record Preparation(GridPlan plan, GridCopier copier) {}
 
   /** What the leader knows of the grid of one attempt. */
@@ -41,6 +48,7 @@ final class GridSwitcher {
     private final SwitchBenefit benefit;
     private boolean hasProgress;
     private boolean isRequested;
+    private @Nullable Long restartNanos;
     private @Nullable Preparation preparation;
 
     Switch(JobStage stage, long nowNanos) {
@@ -143,6 +151,27 @@ final class GridSwitcher {
         requestHandover(state, stage);
       }
     }
+  }
+
+  /**
+   * Asks a graph's iteration for a handover in place of a restart, which would drop its values.
+   * Returns false if the attempt cannot hand over, or has not done so in time.
+   */
+  boolean tryHandOver(JobStage stage) {
+    Switch state = switchesByJob.get(stage.job().getId());
+    if (state == null
+        || state.attemptId != stage.getAttemptId()
+        || !state.hasProgress
+        || stage.job().getSpec().getDatasetKind() != DatasetKind.DATASET_KIND_GRAPH) {
+      return false;
+    }
+    if (stage.getState() == StageState.RUNNING) {
+      requestHandover(state, stage);
+    }
+    long nowNanos = term.getLoop().nanoTime();
+    state.restartNanos =
+        requireNonNullElse(state.restartNanos, nowNanos + HANDOVER_TIMEOUT.toNanos());
+    return nowNanos - state.restartNanos < 0;
   }
 
   private void requestHandover(Switch state, JobStage stage) {
