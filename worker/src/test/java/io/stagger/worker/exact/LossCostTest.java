@@ -71,6 +71,20 @@ class LossCostTest {
     assertThat(scenario.deliveries).noneMatch(delivery -> delivery.message().hasRepeatedRound());
   }
 
+  @Test
+  void totalsSurviveTheLossOfBothWorkersOfAColumn() {
+    ExactScenario scenario = runUntilSlowWorkerIsAwaited(WORKER_COUNT / 2, 4);
+    for (int worker : new int[] {2, 2 + WORKER_COUNT / 2}) {
+      scenario.harness.killWorker(worker);
+      scenario.harness.getSimulator().runFor(Duration.ofMillis(100));
+      scenario.harness.bindWorker(worker);
+      scenario.harness.getSimulator().runFor(Duration.ofMillis(100));
+    }
+    scenario.finishAndVerify();
+
+    assertThat(scenario.deliveries).noneMatch(delivery -> delivery.message().hasRepeatedRound());
+  }
+
   /** At the loss, worker 1 is computing its backups, and worker 0 may have sent its own. */
   @ParameterizedTest
   @ValueSource(ints = {500, 2000})

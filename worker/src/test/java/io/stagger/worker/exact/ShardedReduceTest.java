@@ -210,6 +210,27 @@ class ShardedReduceTest {
         .doesNotContainAnyElementsOf(slowWorkers);
   }
 
+  @Test
+  void newRootFetchesItsTotalDuringTheMaps() {
+    ExactScenario scenario = createScenario(new StageHarness(14, 16), 16, 16);
+    scenario.harness.useGrid(16);
+    scenario.useShardedJob(LARGE_SUM_BYTES, 1);
+    scenario.startAttempt();
+    scenario.runUntilRound(3);
+    List.of(0, 4, 8).forEach(worker -> scenario.harness.getProcess(worker).setSlowdown(3));
+    scenario.finishAndVerify();
+
+    Set<Integer> reducedRounds = new HashSet<>();
+    List<Boolean> lateRequests = new ArrayList<>();
+    for (ExactScenario.Delivery delivery : scenario.deliveries) {
+      reducedRounds.add(delivery.message().getPartial().getRound());
+      if (delivery.message().hasTotalRequest()) {
+        lateRequests.add(reducedRounds.contains(delivery.message().getTotalRequest().getRound()));
+      }
+    }
+    assertThat(lateRequests).containsOnly(false);
+  }
+
   /** A round takes 1.6 s without the slow worker, whose third maps would end after 2.1 s. */
   @Test
   void slowWorkerStartsNoMapThatItsThiefWouldEndSooner() {

@@ -92,6 +92,9 @@ public final class AllReduce<M> {
     expired.clear();
     rolesById.headMap(currentId).values().forEach(Roles::releasePartials);
     totals.startRound(state.round());
+    if (!state.isAbsolute()) {
+      totals.prefetchTotals(state.round());
+    }
     copies.startRound(state.round());
     owner.startRound(state);
     updateRoutes();

@@ -40,6 +40,12 @@ public final class ReduceRouter {
   /** A smaller shard is reduced sooner than its messages are handled. */
   private static final long MIN_THREAD_SHARD_BYTES = 512 << 10;
 
+  /**
+   * Only the candidates for a root hold its total. With fewer groups, the next columns add some, so
+   * that two losses leave a holder.
+   */
+  private static final int MIN_ROOT_CANDIDATE_COUNT = 6;
+
   private static final int CANDIDATES_PER_SPARE = 8;
 
   /** A worker that is this much slower than its peers asks for no role. */
@@ -170,19 +176,35 @@ public final class ReduceRouter {
     return assignRoles(createRootFanout(0), /* followsHints= */ true)[0] == getLocalWorker();
   }
 
+  /** Returns the root roles that the hints give to this worker. */
+  IntStream streamLocalRootRoles() {
+    return IntStream.range(0, groupFanout.shardCount())
+        .mapToObj(this::createRootFanout)
+        .flatMapToInt(fanout -> {
+          int[] roots = assignRoles(fanout, /* followsHints= */ true);
+          return IntStream.range(0, roots.length)
+              .filter(index -> roots[index] == getLocalWorker())
+              .map(index -> fanout.firstRole() + index);
+        });
+  }
+
   int getLocalWorker() {
     return topology.getLocalWorker();
   }
 
   /** Returns the roles to which the group reducers of {@code shard} send. */
   Fanout createRootFanout(int shard) {
-    IntList column = new IntArrayList();
-    for (int index = 0; index < topology.getGroupCount(); index++) {
-      int group = (shard * rootsPerShard + index) % topology.getGroupCount();
-      column.add(topology.getColumnWorker(group, shard));
-    }
+    int groupCount = topology.getGroupCount();
+    int candidateCount = groupCount == 1 ? 1 : Math.max(groupCount, MIN_ROOT_CANDIDATE_COUNT);
+    IntList candidates =
+        IntArrayList.toList(
+            IntStream.range(0, candidateCount)
+                .map(index ->
+                    topology.getColumnWorker(
+                        (shard * rootsPerShard + index) % groupCount, shard + index / groupCount))
+                .distinct());
     int shardCount = groupFanout.shardCount();
-    return new Fanout(shardCount + shard * rootsPerShard, rootsPerShard, shardCount, column);
+    return new Fanout(shardCount + shard * rootsPerShard, rootsPerShard, shardCount, candidates);
   }
 
   boolean isRoot(int role) {
@@ -220,14 +242,15 @@ public final class ReduceRouter {
         .filter(worker -> worker != getLocalWorker() && topology.isLive(worker));
   }
 
-  /** Prefers a worker that is healthy, and then one in another failure domain. */
+  /** Prefers a worker that stays, then a healthy one, and then one in another failure domain. */
   OptionalInt chooseReplica(int rootRole) {
     String localDomain = topology.getWorker(getLocalWorker()).getFailureDomain();
     return streamTotalHolders(rootRole)
         .filter(this::isResponsive)
         .boxed()
         .min(
-            Comparator.comparing((Integer worker) -> !isHealthy(worker))
+            Comparator.comparing(topology.getPlacement()::isLeaving)
+                .thenComparing(worker -> !isHealthy(worker))
                 .thenComparing(
                     worker -> topology.getWorker(worker).getFailureDomain().equals(localDomain)))
         .stream()

@@ -68,7 +68,24 @@ final class TotalStore {
     BitSet holders = new BitSet();
     router.streamTotalHolders(role).forEach(holders::set);
     awaitedWorkers.put(key, holders);
-    holders.stream()
+    requestTotal(key);
+  }
+
+  /**
+   * Fetches the totals of this worker's new roles during the maps of {@code round}. Only {@link
+   * #fetchTotalIfMissing} can declare one lost.
+   */
+  void prefetchTotals(int round) {
+    router
+        .streamLocalRootRoles()
+        .mapToObj(role -> new Key(round, role))
+        .filter(key -> !totals.containsKey(key))
+        .forEach(this::requestTotal);
+  }
+
+  private void requestTotal(Key key) {
+    router
+        .streamTotalHolders(key.role())
         .forEach(worker ->
             router.sendMessage(
                 worker,
