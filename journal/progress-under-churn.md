@@ -99,4 +99,4 @@ The fallback to the default reducers needs five timeouts without a message, and 
 The five seeds then took 236, 227, 157, 412 and 180 s, and seven more took 132 to 304 s.
 
 **Open.** In the failed run, both copies of a partition were lost, and the new point import took 13 attempts and 64 s, because each death before its layout commit restarts it.
-A third holder that has stolen from a lost home maps all of its slices again, since the stolen ones return to the standby and are inseparable from its sums.
+A third holder that had stolen from a lost home mapped all of its slices again, [until only two slots could steal](exact-round-losses.md).

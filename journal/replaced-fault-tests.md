@@ -8,7 +8,7 @@ These are marked as expected to fail. Each costs only time.
 
 | Test | What had changed | With the original |
 |---|---|---|
-| The four `…CostlyRebuilds` tests of `ExactRoundStageTest` and `ExactRoundRecoveryTest` | They lost their marker because their job sent its cache, so a move cost 4 ms instead of 40 ms. That workload is now `…WithSentCaches`. | A job that rebuilds regains 29 slices (limit: over 50) and 7 (45 to 60), keeps 27 away (under 8), and takes 2.64 s (2.60 s). |
+| The four `…CostlyRebuilds` tests of `ExactRoundStageTest` and `ExactRoundRecoveryTest` | They lost their marker because their job sent its cache, so a move cost 4 ms instead of 40 ms. That workload is now `…WithSentCaches`. | A job that rebuilds regains 29 slices (limit: over 50) and 7 (45 to 60), keeps 27 away (under 8), and takes 2.64 s (2.60 s). The last [now passes](exact-round-slow-workers.md#costly-rebuilds). |
 | `HandoverTest.jobInThreeGroupsTakesTwoThirdsOfAcceleratedBarrierTimeAtDefaultTolerance` | See the next section. | 946 ms (899 ms) |
 | The two `…InProportionToItsSpeed` tests of `UnevenImportTest` | Two tests gave a worker at a third of the speed 4 to 8 of 60 units. Their successor limits only the time, to 1.5 times. | It built 3 and 0 units, [until it planned missed phases in one task](import-locality.md#a-slow-worker-built-no-unit). Both pass. |
 
@@ -76,3 +76,8 @@ A model that wrote none of them read these in the same way. Every restored case 
 `NettyNetworkTest.dropsMessagesForAnotherIncarnationAndReportsItsExit` was wrong, and its replacement in d3ea1ba1 is accepted: messages can use the receiver's new connection before the sender's own one opens and reports the exit, and the report (a hint) is withheld only while the sender's connection attempts fail. With two I/O threads under CPU load, the old test failed 369 of 2,104 runs and the new one 0 of 899, and its unchanged assertion still detects a duplicate report (238 of 267 runs without the check of `absentIncarnations`, including all 69 without I/O threads).
 
 `GroupFaultTest.completesWhileBothHoldersOfAUnitArePaused` and `.completesWhileTheLinksBetweenTwoGroupsAreCut` were expected to fail, on a fake leader that reacts to neither a silent worker nor a report. Only a third holder or a second route inside the graph runtime could have passed there, and [the chosen design](network-cuts.md) handles both faults in the leader. `GroupFaultScenarioTest` has them under the same names with the real leader: nine workers, groups of three, a tolerance of 1e-10, the fault after two rounds, and 30 s. The graph and the task durations are those of the cluster simulator. A second reader (model) accepted the replacement.
+
+## A job that ended before its faults
+
+`SlotReplacementScenarioTest` slows k-means 300 times instead of 100. With [earlier steals](exact-round-slow-workers.md), the job was in round 9 of 11 when its first loss was declared,
+and ended before the second fault had run its course. The faults and assertions are unchanged, and a model that did not make the change accepted it.
