@@ -29,7 +29,7 @@
 - **Checkpoint timer that spans attempts.** Not built. With restarts at a divisor of the interval, every checkpoint would fall at the start of an attempt and save nothing.
 - **A checkpoint at the start of each later attempt.** Not built, for the same reason.
 - **Halving, then doubling.** Chosen. One fault costs about one more checkpoint, and it needs no second threshold.
-- **Checkpoints for `--rounds`.** Not built. A custom job's `decodeResult` need not restore its values exactly, which a run to a tolerance absorbs and a fixed count does not.
+- **Checkpoints for `--rounds`.** Not built at first, because a custom job's `decodeResult` need not restore its values exactly. Such jobs [now have them](bugs/fixed-rounds-repeat-work.md).
   Such a job still starts again after each lost worker.
 
 ## A wrong guess
