@@ -31,13 +31,19 @@ final class NodeCommandLine {
     List<String> command = builder.command();
     boolean isWorker = node.role() == Node.Role.WORKER;
     boolean hasLowPriority = isWorker && computeWorkersPerCore(settings) > MAX_WORKERS_PER_CORE;
+    boolean isLinux = System.getProperty("os.name").equals("Linux");
     // A session of its own keeps the terminal's signals from the node. macOS has no setsid.
     // Linux's autogroup scheduling applies nice values only within one session.
-    if (System.getProperty("os.name").equals("Linux") && !(attached && hasLowPriority)) {
+    if (isLinux && !(attached && hasLowPriority)) {
       command.add("setsid");
     }
     if (hasLowPriority) {
       command.addAll(List.of("nice", "-n", "19"));
+    }
+    if (isLinux && isWorker && isOversubscribed(settings)) {
+      // A message then preempts no other worker, so each handles several with warm caches.
+      // Like nice, this starts the worker even if a sandbox refuses the policy.
+      command.addAll(List.of("sh", "-c", "chrt --batch --pid 0 $$; exec \"$@\"", "sh"));
     }
     if (isWorker && !settings.getWorkerCpus().isEmpty()) {
       command.addAll(List.of("taskset", "-c", chooseCpus(node, settings)));
