@@ -46,8 +46,12 @@ The machine was heavily loaded, and times vary by about 3% within a run and 10% 
 | k = 4,096, with 768; 384; 192 dimensions | | | 0.84; 0.89; 0.96 |
 | k = 2,000 x 128, two pairs | Equal | 43.7, 42.4; 42.6, 41.5 | 0.98 |
 
-On 32 separate machines with only AVX2, at the full-size share and 256 points a centroid, 573522aa took **464 core-seconds a machine** and 168 s. It had no control run on those machines.
-The replay's ratio would turn 984 into about 720, so hosts or the data explain a part of that figure.
+On the same 32 separate machines with only AVX2, at the full-size share and 256 points a centroid, 573522aa took **464 core-seconds a machine and 168 s, against 570 and 188 s** for a15f75d7.
+That is one run each, and before the sort by norm. The collector's threads rose from 1.3 to 6.0 core-seconds.
+So a15f75d7 was far below its 984 there. These ratios would turn 984 into 720 to 800, and **the aim is probably missed on hosts like those of the full-size run.**
+
+Whole commands with `--local` gave identical files. 600,000 x 768 with k = 8,192 took 177 user seconds against 213, once. 600,000 x 128 with k = 2,000 took 56.5, 59.9 and 59.1 against 57.3, 56.8 and 58.1, beside a full test run.
+200,000 x 768 with k = 16,384, which converges early, gained nothing. With k = 65,536, the larger of two workers of 4 GiB peaked at 3,902 and 3,945 MiB, against 3,936 and 3,945.
 
 ## Each change
 
@@ -71,6 +75,7 @@ A renewal now tests eight times as many bounds. Renewing in every round cost 493
 
 The group's level stays a valid bound by itself. So slices move in the same format and size, also between different CPUs, and a worker without spare memory keeps the old search.
 The panels' bytes take 3.5 KiB a point at k = 50,000, and only from the first half of the cache budget.
+A thread's memory for blocks comes from that budget too. Adding it to the admission's estimate had refused a small job that used to fit, which `MemoryLimitTest` caught.
 
 ## What failed
 

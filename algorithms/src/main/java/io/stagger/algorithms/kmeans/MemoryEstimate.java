@@ -5,7 +5,6 @@ import static io.stagger.api.exact.ShardedRoundJob.RETAINED_MODEL_COUNT;
 import io.stagger.algorithms.kmeans.kernel.GroupScreen;
 import io.stagger.algorithms.kmeans.kernel.NetDrifts;
 import io.stagger.algorithms.kmeans.kernel.Panel;
-import io.stagger.algorithms.kmeans.kernel.PanelScreen;
 import io.stagger.algorithms.kmeans.kernel.ScoreBatch;
 import io.stagger.algorithms.kmeans.search.SearchContext;
 import io.stagger.algorithms.kmeans.search.SearchShape;
@@ -17,6 +16,11 @@ final class MemoryEstimate {
   private static final int BYTES_PER_CLUSTER = 1536;
 
   private static final int FIXED_BYTES_PER_THREAD = 256 << 10;
+
+  /** A score for each row of a group, and an index and a mask for each of its panels. */
+  private static final int BYTES_PER_CANDIDATE =
+      GroupScreen.MAX_GROUP_ROW_COUNT * Float.BYTES
+          + GroupScreen.MAX_GROUP_ROW_COUNT / Panel.WIDTH * 2 * Integer.BYTES;
 
   /** The runtime holds a table and one encoding of it, or else this much in messages. */
   private static final int MESSAGE_BYTES_PER_VALUE = 20;
@@ -47,19 +51,16 @@ final class MemoryEstimate {
   }
 
   /**
-   * Counts a group or a block, its prefixes and its encoding in float32, the selection of the
-   * centroids, the deferred survivors and the candidates.
+   * Counts a group, its prefixes and its encoding in float32, the selection of the centroids, the
+   * deferred survivors and the candidates.
    */
   static long computeBytesPerThread(SearchShape shape) {
-    boolean hasPrefixes = shape.getPrefixLength() > 0;
-    int rowCount = hasPrefixes ? PanelScreen.MAX_BLOCK_ROW_COUNT : GroupScreen.MAX_GROUP_ROW_COUNT;
-    // A candidate has a score for each row, and an index and a mask for each panel.
-    int candidateBytes = rowCount * Float.BYTES + rowCount / Panel.WIDTH * 2 * Integer.BYTES;
     // The arrays of candidates double as they grow.
     long candidateCount = Math.min(ScoreBatch.MAX_CANDIDATE_COUNT, 2L * shape.centroidCount());
     return FIXED_BYTES_PER_THREAD
-        + candidateCount * candidateBytes
-        + (32L + (hasPrefixes ? shape.getGroupRowCount() / 4 : 0)) * shape.centroidCount()
-        + 3L * rowCount * shape.dimensionCount() * Float.BYTES;
+        + candidateCount * BYTES_PER_CANDIDATE
+        + (32L + (shape.getPrefixLength() > 0 ? shape.getGroupRowCount() / 4 : 0))
+            * shape.centroidCount()
+        + 3L * GroupScreen.MAX_GROUP_ROW_COUNT * shape.dimensionCount() * Float.BYTES;
   }
 }

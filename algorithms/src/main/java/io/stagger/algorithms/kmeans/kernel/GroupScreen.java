@@ -77,12 +77,17 @@ public final class GroupScreen {
     return batches[panelIndex];
   }
 
-  /** Returns the screen for {@link PanelBounds}. */
+  public boolean hasPanelScreen() {
+    return panelScreen != null;
+  }
+
+  public void createPanelScreen() {
+    panelScreen = new PanelScreen(this, isLabel.length);
+  }
+
+  /** Returns the screen for {@link PanelBounds}. Requires {@link #createPanelScreen}. */
   public PanelScreen getPanelScreen() {
-    if (panelScreen == null) {
-      panelScreen = new PanelScreen(this, isLabel.length);
-    }
-    return panelScreen;
+    return Objects.requireNonNull(panelScreen);
   }
 
   /** Without a handler, the caller must check {@link ScoreBatch#hasCapacity} for each screening. */

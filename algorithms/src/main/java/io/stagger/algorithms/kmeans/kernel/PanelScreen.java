@@ -57,6 +57,16 @@ public final class PanelScreen {
     labelMasks = new int[centroidCount];
   }
 
+  /**
+   * Returns an upper bound on what this adds to a {@link GroupScreen}: the buffers and candidates
+   * of a block's further panels, the labels' masks, and a tile.
+   */
+  public static long computeMemoryBytes(int centroidCount, int dimensionCount) {
+    long rowCount = MAX_BLOCK_ROW_COUNT - GroupScreen.MAX_GROUP_ROW_COUNT;
+    long wordsPerRow = 2L * (dimensionCount + ScoreBatch.MAX_CANDIDATE_COUNT);
+    return (rowCount * wordsPerRow + centroidCount) * Integer.BYTES;
+  }
+
   /** Returns the mean number of a panel's bounds that fail. The block must be one group. */
   public int countFailures(EncodedCentroids centroids, NetDrifts netDrifts, PanelBounds bounds) {
     screenLabels(centroids);

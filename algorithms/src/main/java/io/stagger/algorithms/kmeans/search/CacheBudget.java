@@ -121,6 +121,15 @@ public final class CacheBudget {
         : new SoftReference<>(null);
   }
 
+  /** Reserves {@code byteCount} until {@code owner} is collected, if that needs no eviction. */
+  boolean reserveBytesFor(Object owner, long byteCount) {
+    boolean isReserved = reserveBytes(byteCount, 0);
+    if (isReserved) {
+      registerCache(owner, byteCount);
+    }
+    return isReserved;
+  }
+
   private boolean reserveBytes(long byteCount, long minLimitBytes) {
     if (usedBytes.addAndGet(byteCount)
         <= Math.max(minLimitBytes, maxBytes - nativeBytes.getAsLong())) {

@@ -190,7 +190,7 @@ public final class PartitionSearch {
     Pass pass = new Pass(index, scratch);
     pass.findPanels();
     pass.bounds = bounds;
-    pass.panelBounds = panelBounds;
+    pass.setPanelBounds(panelBounds);
     for (int group = 0; group < groupCount; ) {
       group += pass.renewGroups(group);
     }
@@ -343,7 +343,7 @@ public final class PartitionSearch {
       bounds = pruning == Pruning.OFF ? null : findBounds();
       findPanels();
       if (bounds != null && isPanelCacheAdmitted) {
-        panelBounds = findPanelBounds();
+        setPanelBounds(findPanelBounds());
       } else {
         cachedPanelBounds.clear();
       }
@@ -375,7 +375,7 @@ public final class PartitionSearch {
 
     private int countFailures(int group, GroupBounds groupBounds) {
       loadGroups(group, 1);
-      if (panelBounds != null) {
+      if (usesPanelBounds()) {
         return screen
             .getPanelScreen()
             .countFailures(encoding, index.getDrifts(), findBlockBounds(group, 1).getFirst());
@@ -506,7 +506,18 @@ public final class PartitionSearch {
     }
 
     private boolean usesPanelBounds() {
-      return panelBounds != null && arePrefixesUseful();
+      return panelBounds != null && screen.hasPanelScreen() && arePrefixesUseful();
+    }
+
+    /** Admission does not count a thread's memory for blocks, so it comes from the budget. */
+    void setPanelBounds(@Nullable PanelBounds @Nullable [] newBounds) {
+      panelBounds = newBounds;
+      long byteCount = PanelScreen.computeMemoryBytes(centroidCount, rows.getDimensionCount());
+      if (newBounds != null
+          && !screen.hasPanelScreen()
+          && context.budget.reserveBytesFor(screen, byteCount)) {
+        screen.createPanelScreen();
+      }
     }
 
     /** Requires a loaded group, whose norms give new bounds their range. */

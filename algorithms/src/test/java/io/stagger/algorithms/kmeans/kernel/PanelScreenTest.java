@@ -125,6 +125,7 @@ class PanelScreenTest {
         encoder.encodePanel(multiplier, false, panels[index]);
       }
       screen = new GroupScreen(centroidCount, dimensionCount);
+      screen.createPanelScreen();
       for (int first = 0; first < rowCount; first += GROUP_ROW_COUNT) {
         int count = Math.min(GROUP_ROW_COUNT, rowCount - first);
         bounds.add(new PanelBounds(new GroupBounds(centroidCount, count, true), count));
