@@ -367,7 +367,7 @@ final class SimulatedCluster {
     void startNode(Network transport) {
       SimulatedProcess loop = getProcess();
       var relays = new RelayingNetwork(transport);
-      var waitMeter = new WaitMeter(loop, CpuClock.NONE::getThreadNanos, relays);
+      var waitMeter = new WaitMeter(loop, () -> 0, () -> 0, relays);
       Network endpoint = waitMeter.getNetwork();
       WorkerEnvironment environment =
           new WorkerEnvironment(

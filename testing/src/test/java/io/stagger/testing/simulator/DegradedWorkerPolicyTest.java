@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The workers' meters and the leader's policy, under traffic that no small job produces. */
@@ -74,6 +75,7 @@ class DegradedWorkerPolicyTest {
     private final WorkerInfo info;
     private final WaitMeter meter;
     private long loopCpuNanos;
+    private long processCpuNanos;
 
     Worker(int index) {
       info =
@@ -82,7 +84,12 @@ class DegradedWorkerPolicyTest {
               .setHost("host-" + index)
               .setIncarnation(100L + index)
               .build();
-      meter = new WaitMeter(process, () -> loopCpuNanos, network.attach(process, Peer.of(info)));
+      meter =
+          new WaitMeter(
+              process,
+              () -> loopCpuNanos,
+              () -> processCpuNanos,
+              network.attach(process, Peer.of(info)));
       meter.getNetwork().setReceiver(Service.STAGE, (_, _, _) -> {});
       meter.getNetwork().setReceiver(Service.STORAGE, (_, _, _) -> {});
       meter.getNetwork().setReceiver(Service.CONTROL, (_, header, _) -> runLinkTest(header));
@@ -144,7 +151,8 @@ class DegradedWorkerPolicyTest {
         peer -> (isSender ? suspect : peer).sendBytes(isSender ? peer : suspect, 8 << 20));
   }
 
-  private void pauseSuspect(long pauseMillis, long runMillis, double cpuShare) {
+  private void pauseSuspect(
+      long pauseMillis, long runMillis, double loopShare, double processShare) {
     repeat(
         leader,
         pauseMillis + runMillis,
@@ -153,7 +161,8 @@ class DegradedWorkerPolicyTest {
           simulator.schedule(
               Duration.ofMillis(pauseMillis),
               () -> {
-                suspect.loopCpuNanos += (long) (1e6 * cpuShare * (double) pauseMillis);
+                suspect.loopCpuNanos += (long) (1e6 * loopShare * (double) pauseMillis);
+                suspect.processCpuNanos += (long) (1e6 * processShare * (double) pauseMillis);
                 suspect.process.resume();
               });
         });
@@ -185,9 +194,21 @@ class DegradedWorkerPolicyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(doubles = {1, 1.0 / 6})
-  void aWorkerWhoseEventLoopComputesStays(double cpuShare) {
-    pauseSuspect(900, 10, cpuShare);
+  @ValueSource(booleans = {false, true})
+  void aLongWaitOnOneLinkExcludesItsSlowEnd(boolean isSender) {
+    suspect.setNanosPerByte(10 * NANOS_PER_BYTE_AT_100_MBIT);
+    Worker peer = workers.getFirst();
+    (isSender ? suspect : peer).sendBytes(isSender ? peer : suspect, 8 << 20);
+
+    simulator.runFor(Duration.ofSeconds(4));
+
+    assertThat(excluded).containsExactly(suspect.info.getIncarnation());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0.03", "0.16, 0.01", "0.05, 1", "0.02, 0.33"})
+  void aWorkerWhoseOwnWorkDelaysItsEventLoopStays(double loopShare, double processShare) {
+    pauseSuspect(900, 10, loopShare, processShare);
 
     simulator.runFor(DURATION);
 
@@ -197,7 +218,7 @@ class DegradedWorkerPolicyTest {
   @ParameterizedTest
   @ValueSource(longs = {300, 900, 1800, 5000})
   void aWorkerThatIsMostlyPausedIsExcludedOnce(long pauseMillis) {
-    pauseSuspect(pauseMillis, pauseMillis / 9, 0);
+    pauseSuspect(pauseMillis, pauseMillis / 9, 0.02, 0.1);
 
     simulator.runFor(DURATION.multipliedBy(3));
 
@@ -207,7 +228,7 @@ class DegradedWorkerPolicyTest {
   @ParameterizedTest
   @ValueSource(longs = {7, 500, 1000, 3000})
   void aWorkerThatIsPausedBrieflyOrRarelyStays(long pauseMillis) {
-    pauseSuspect(pauseMillis, pauseMillis < 10 ? 3 : 3 * pauseMillis, 0);
+    pauseSuspect(pauseMillis, pauseMillis < 10 ? 3 : 3 * pauseMillis, 0, 0);
 
     simulator.runFor(DURATION);
 
@@ -226,9 +247,13 @@ class DegradedWorkerPolicyTest {
     assertThat(excluded).isEmpty();
   }
 
-  @Test
-  void theEndsOfACutAreLeftToTheDetectorOfCuts() {
+  /** Brief pauses make some echoes late, and the end of the cut answers all others. */
+  @ParameterizedTest
+  @ValueSource(longs = {4, 100})
+  void theEndsOfACutAreLeftToTheDetectorOfCuts(long cutSeconds) {
     workers.subList(6, 9).forEach(peer -> network.cutLink("host-3", peer.info.getHost()));
+    simulator.schedule(Duration.ofSeconds(cutSeconds), network::healLinks);
+    pauseSuspect(150, 800, 0, 0);
 
     simulator.runFor(DURATION);
 

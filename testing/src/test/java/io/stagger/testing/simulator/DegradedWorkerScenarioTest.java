@@ -24,7 +24,7 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest;
 class DegradedWorkerScenarioTest extends ShortageScenario {
   private static final int WORKER_COUNT = 9;
   private static final int VICTIM = 3;
-  private static final long SLOW_NANOS_PER_BYTE = 100_000;
+  private static final long SLOW_NANOS_PER_BYTE = 200_000;
 
   enum Job {
     PAGERANK(40),
@@ -91,6 +91,24 @@ class DegradedWorkerScenarioTest extends ShortageScenario {
   }
 
   @Test
+  void anImportKeepsAnExcludedHostOnlyUntilItHasListedItsOwnDisk() {
+    startClusterFor(Job.KMEANS, WORKER_COUNT, WORKER_COUNT);
+    startFault(Fault.SLOW_LINK, getWorker(VICTIM));
+    runJob(Job.KMEANS);
+    JobSpec.Builder spec = createSpec(Job.POINT_IMPORT);
+    String directory = Path.of(spec.getInput().getLocation()).getParent().toString();
+    spec.getInputBuilder().setLocation(directory).putOptions("file-count", "any");
+    cluster.addLocalDirectory(directory);
+    simulator.runFor(Duration.ofSeconds(2));
+
+    String jobId = submitJob(spec);
+    simulator.runFor(Duration.ofSeconds(6));
+
+    assertThat(getJob(jobId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    assertThat(getJob(jobId).getStages(0).getAttemptCount()).isGreaterThan(1);
+  }
+
+  @Test
   void allWorkersOfAHostWithASlowLinkAreExcluded() {
     startClusterFor(Job.PAGERANK, 15, 5);
     startFault(Fault.SLOW_LINK, getWorker(VICTIM));
@@ -104,7 +122,7 @@ class DegradedWorkerScenarioTest extends ShortageScenario {
   @EnumSource
   void aNetworkThatIsSlowEverywhereExcludesNobody(Job job) {
     startClusterFor(job, WORKER_COUNT, WORKER_COUNT);
-    cluster.listWorkers().forEach(worker -> setLinkNanosPerByte(worker, SLOW_NANOS_PER_BYTE / 10));
+    cluster.listWorkers().forEach(worker -> setLinkNanosPerByte(worker, SLOW_NANOS_PER_BYTE / 20));
 
     runJob(job);
 

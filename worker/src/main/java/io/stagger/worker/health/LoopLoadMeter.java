@@ -1,12 +1,13 @@
 package io.stagger.worker.health;
 
+import io.stagger.transport.proto.WaitReport;
 import io.stagger.transport.runtime.EventLoop;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Measures the work of the event loop for which messages may have waited. A paused loop is late as
- * well, but uses no processor time.
+ * Measures how late the event loop is, and the work of this process that may be the reason. A
+ * paused loop is late as well, but uses no processor time.
  */
 final class LoopLoadMeter {
   private static final long MAX_TIMER_DELAY_NANOS = Duration.ofMillis(40).toNanos();
@@ -16,31 +17,59 @@ final class LoopLoadMeter {
 
   private final EventLoop loop;
   private final LongSupplier cpuNanos;
+  private final LongSupplier processCpuNanos;
   private long unloadedCpuNanos;
+  private long competingCpuNanos;
+  private long lateNanos;
 
-  LoopLoadMeter(EventLoop loop, LongSupplier cpuNanos) {
+  // The scheduled tick.
+  private boolean isTickPending;
+  private long dueNanos;
+  private long startProcessNanos;
+
+  LoopLoadMeter(EventLoop loop, LongSupplier cpuNanos, LongSupplier processCpuNanos) {
     this.loop = loop;
     this.cpuNanos = cpuNanos;
+    this.processCpuNanos = processCpuNanos;
   }
 
   /** Runs {@code onTick} after {@code delay}, and observes the loop until then. */
   void scheduleTick(Duration delay, Runnable onTick) {
-    long dueNanos = loop.nanoTime() + delay.toNanos();
+    isTickPending = true;
+    dueNanos = loop.nanoTime() + delay.toNanos();
+    startProcessNanos = processCpuNanos.getAsLong();
     long startCpuNanos = cpuNanos.getAsLong();
+    long startLateNanos = lateNanos;
     loop.schedule(
         delay,
         () -> {
+          recordLateness();
+          isTickPending = false;
           long usedNanos = cpuNanos.getAsLong() - startCpuNanos;
-          if (loop.nanoTime() - dueNanos <= MAX_TIMER_DELAY_NANOS
-              && usedNanos <= MAX_CPU_SHARE * delay.toNanos()) {
+          if (lateNanos == startLateNanos && usedNanos <= MAX_CPU_SHARE * delay.toNanos()) {
             unloadedCpuNanos += usedNanos;
           }
           onTick.run();
         });
   }
 
-  /** Returns the loop's processor time, without that of the ticks in which it kept up. */
-  long getBusyCpuNanos() {
-    return cpuNanos.getAsLong() - unloadedCpuNanos;
+  /** After a pause, the heartbeat's timer may run before the tick. */
+  void addTotals(WaitReport.Builder report) {
+    recordLateness();
+    report
+        .setLateLoopNanos(lateNanos)
+        .setCompetingCpuNanos(competingCpuNanos)
+        .setBusyLoopCpuNanos(cpuNanos.getAsLong() - unloadedCpuNanos);
+  }
+
+  private void recordLateness() {
+    long nowNanos = loop.nanoTime();
+    if (isTickPending && nowNanos - dueNanos > MAX_TIMER_DELAY_NANOS) {
+      long processNanos = processCpuNanos.getAsLong();
+      lateNanos += nowNanos - dueNanos;
+      competingCpuNanos += Math.max(0, processNanos - startProcessNanos);
+      dueNanos = nowNanos;
+      startProcessNanos = processNanos;
+    }
   }
 }

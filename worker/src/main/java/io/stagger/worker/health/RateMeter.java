@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  * slow echo, so that it adds little load to a slow link.
  */
 final class RateMeter {
-  private static final int FIRST_ECHO_BYTES = 2 << 10;
+  private static final int FIRST_ECHO_BYTES = 32;
   private static final int LAST_ECHO_BYTES = 1 << 20;
   private static final int GROWTH_FACTOR = 8;
   private static final long SLOW_ECHO_NANOS = Duration.ofMillis(100).toNanos();

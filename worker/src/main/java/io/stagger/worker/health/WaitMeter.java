@@ -54,7 +54,7 @@ public final class WaitMeter {
 
   private record Link(Peer peer, Service service) {}
 
-  private record Wait(Peer peer, long startNanos, long endNanos, boolean isAnswered) {}
+  private record Wait(Peer peer, long startNanos, long endNanos) {}
 
   private static final class Sample {
     private final Link link;
@@ -88,10 +88,16 @@ public final class WaitMeter {
   private long lastReportNanos;
   private boolean isTickScheduled;
 
-  /** {@code loopCpuNanos} is called on the event loop, and returns its thread's processor time. */
-  public WaitMeter(EventLoop loop, LongSupplier loopCpuNanos, Network transport) {
+  /**
+   * Creates a meter, which calls both clocks on the event loop.
+   *
+   * @param loopCpuNanos the processor time of the calling thread
+   * @param processCpuNanos that of the process for each core, without garbage collection
+   */
+  public WaitMeter(
+      EventLoop loop, LongSupplier loopCpuNanos, LongSupplier processCpuNanos, Network transport) {
     this.loop = loop;
-    loopLoad = new LoopLoadMeter(loop, loopCpuNanos);
+    loopLoad = new LoopLoadMeter(loop, loopCpuNanos, processCpuNanos);
     network = new MeteredNetwork(transport, this::recordSend, this::recordEchoReply);
     random = new SplittableRandom(transport.getLocalPeer().incarnation());
     rateMeter = new RateMeter(loop, network, () -> ++lastEchoId);
@@ -115,7 +121,7 @@ public final class WaitMeter {
   /** Returns the waits since the previous call, including those that have not ended. */
   public WaitReport takeReport() {
     long nowNanos = loop.nanoTime();
-    samplesByEchoId.values().forEach(sample -> recordWait(sample, /* isAnswered= */ false));
+    samplesByEchoId.values().forEach(this::recordWait);
     if (nowNanos - lastReportNanos > MAX_REPORT_INTERVAL_NANOS) {
       waits.clear();
     }
@@ -123,13 +129,12 @@ public final class WaitMeter {
     WaitReport.Builder report =
         WaitReport.newBuilder()
             .setSentBytes(network.getSentByteCount())
-            .setReceivedBytes(network.getReceivedByteCount())
-            .setBusyLoopCpuNanos(loopLoad.getBusyCpuNanos());
+            .setReceivedBytes(network.getReceivedByteCount());
+    loopLoad.addTotals(report);
     for (Wait wait : waits) {
       report.addWaits(
           PeerWait.newBuilder()
               .setIncarnation(wait.peer().incarnation())
-              .setIsAnswered(wait.isAnswered())
               .setStartAgeMillis(TimeUnit.NANOSECONDS.toMillis(nowNanos - wait.startNanos()))
               .setEndAgeMillis(TimeUnit.NANOSECONDS.toMillis(nowNanos - wait.endNanos())));
     }
@@ -152,7 +157,7 @@ public final class WaitMeter {
     if (sample == null) {
       rateMeter.recordEchoReply(echoId);
     } else {
-      recordWait(sample, /* isAnswered= */ true);
+      recordWait(sample);
       if (isLate(sample)) {
         lateLink = sample.link;
         lastWaitNanos = loop.nanoTime();
@@ -164,10 +169,10 @@ public final class WaitMeter {
     return loop.nanoTime() - sample.sendNanos >= MIN_WAIT_NANOS;
   }
 
-  private void recordWait(Sample sample, boolean isAnswered) {
+  private void recordWait(Sample sample) {
     long nowNanos = loop.nanoTime();
     if (isLate(sample)) {
-      waits.add(new Wait(sample.link.peer(), sample.unreportedStartNanos, nowNanos, isAnswered));
+      waits.add(new Wait(sample.link.peer(), sample.unreportedStartNanos, nowNanos));
       sample.unreportedStartNanos = nowNanos;
     }
   }

@@ -3,11 +3,14 @@ package io.stagger.worker.server;
 import com.sun.management.OperatingSystemMXBean;
 import io.stagger.worker.node.CpuClock;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The operating system's accounting of processor time. */
@@ -15,6 +18,8 @@ final class SystemCpuClock implements CpuClock {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final List<GarbageCollectorMXBean> collectors =
+      ManagementFactory.getGarbageCollectorMXBeans();
   private final int coreCount = countAllowedCores();
 
   /** The launcher lowers the JVM's processor count, which does not confine its threads. */
@@ -41,5 +46,12 @@ final class SystemCpuClock implements CpuClock {
   @Override
   public long getProcessNanosPerCore() {
     return system.getProcessCpuTime() / coreCount;
+  }
+
+  /** Returns {@link #getProcessNanosPerCore} without the time of garbage collections. */
+  long getMutatorNanosPerCore() {
+    long collectionMillis =
+        collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+    return getProcessNanosPerCore() - TimeUnit.MILLISECONDS.toNanos(collectionMillis);
   }
 }

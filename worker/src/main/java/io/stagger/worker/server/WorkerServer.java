@@ -148,7 +148,9 @@ public final class WorkerServer implements AutoCloseable {
     NettyEventLoop eventLoop = threads.eventLoop();
     var cpuClock = new SystemCpuClock();
     var relays = new RelayingNetwork(transport);
-    var waitMeter = new WaitMeter(eventLoop, cpuClock::getThreadNanos, relays);
+    var waitMeter =
+        new WaitMeter(
+            eventLoop, cpuClock::getThreadNanos, cpuClock::getMutatorNanosPerCore, relays);
     Network network = waitMeter.getNetwork();
     var random = new SplittableRandom(network.getLocalPeer().incarnation());
     var store =

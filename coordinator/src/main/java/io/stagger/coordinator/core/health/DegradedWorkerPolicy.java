@@ -3,10 +3,12 @@ package io.stagger.coordinator.core.health;
 import io.stagger.coordinator.core.health.WaitHistory.Episode;
 import io.stagger.coordinator.core.scheduling.WorkerExclusions;
 import io.stagger.coordinator.core.term.Term;
+import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.proto.LinkTestResult;
 import io.stagger.transport.proto.PeerWait;
+import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WaitReport;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
@@ -31,6 +33,9 @@ public final class DegradedWorkerPolicy {
   private static final double LOSS_SECONDS_PER_WORKER = 0.01;
   private static final double RELOAD_BYTES_PER_THREAD_SECOND = 1e9;
 
+  /** A loss that restarts an attempt is worth about half of that attempt's age in waits. */
+  private static final double RESTART_AGE_SHARE = 1.0 / 3;
+
   /** Where waiting is common, the limit grows by this multiple of the median worker's waits. */
   private static final int MEDIAN_WAIT_FACTOR = 8;
 
@@ -46,6 +51,11 @@ public final class DegradedWorkerPolicy {
   /** A busy event loop may share a slow core with the compute thread. */
   private static final int LOOP_TIME_FACTOR = 8;
 
+  /** The process may run on a slow core. */
+  private static final int PROCESS_TIME_FACTOR = 4;
+
+  private static final double MIN_PAUSED_SHARE = 0.5;
+
   /** A heartbeat is overdue by 200 ms. */
   private static final long SILENT_TICKS = 7;
 
@@ -53,9 +63,10 @@ public final class DegradedWorkerPolicy {
   private final WorkerTable workers;
   private final WorkerExclusions exclusions;
   private final LinkTests tests;
+  private final SuspectTests suspectTests;
   private final Readmission readmission;
   private final Map<Long, WaitHistory> histories = new HashMap<>();
-  private final Set<WorkerInfo> testedSuspects = new HashSet<>();
+  private final Map<Long, Long> startTicksByAttempt = new HashMap<>();
   private long tick;
 
   public DegradedWorkerPolicy(Term term) {
@@ -63,6 +74,7 @@ public final class DegradedWorkerPolicy {
     workers = term.getState().getWorkers();
     exclusions = new WorkerExclusions(term);
     tests = new LinkTests(term);
+    suspectTests = new SuspectTests(tests, () -> tick);
     readmission = new Readmission(tests);
   }
 
@@ -80,8 +92,8 @@ public final class DegradedWorkerPolicy {
             .filter(wait -> isIntactLink(incarnation, wait.getIncarnation()))
             .toList();
     for (PeerWait wait : waits) {
-      reporter.recordLatePeer(wait.getIncarnation(), wait.getIsAnswered(), tick);
-      getHistory(wait.getIncarnation()).recordLatePeer(incarnation, wait.getIsAnswered(), tick);
+      reporter.recordLatePeer(wait.getIncarnation(), tick);
+      getHistory(wait.getIncarnation()).recordLatePeer(incarnation, tick);
     }
     for (PeerWait wait : waits) {
       WaitHistory awaited = getHistory(wait.getIncarnation());
@@ -115,6 +127,7 @@ public final class DegradedWorkerPolicy {
   public void onTick() {
     tick++;
     histories.keySet().removeIf(incarnation -> !workers.isUp(incarnation));
+    suspectTests.discardOldResults();
     readmission.retainWorkers(incarnation -> workers.findIncarnation(incarnation) != null);
     Set<Long> excluded = new HashSet<>();
     exclusions.listExcluded().forEach(worker -> excluded.add(worker.getIncarnation()));
@@ -129,6 +142,7 @@ public final class DegradedWorkerPolicy {
     double limitTicks = computeLimitTicks(known);
     List<WorkerInfo> healthy = new ArrayList<>();
     List<WorkerInfo> tested = new ArrayList<>();
+    List<WorkerInfo> stalled = new ArrayList<>();
     Map<WorkerInfo, Episode> suspects = new LinkedHashMap<>();
     for (WorkerInfo worker : known) {
       WaitHistory history = getHistory(worker.getIncarnation());
@@ -137,14 +151,18 @@ public final class DegradedWorkerPolicy {
         tested.add(worker);
       } else if (episode.excessTicks() >= SUSPECT_SHARE * limitTicks) {
         suspects.put(worker, episode);
+      } else if (history.isAwaitedByAnyPeer(tick) && history.countRecentWaits() >= limitTicks) {
+        stalled.add(worker);
       } else if (!isSilent(history)) {
         healthy.add(worker);
       }
     }
     tested.forEach(worker -> advanceReadmission(worker, healthy));
-    if (!suspects.isEmpty()
+    stalled.addAll(suspects.keySet());
+    if (!stalled.isEmpty()
         && suspects.size() + tested.size() <= MAX_DEGRADED_SHARE * known.size()) {
       tests.refreshReference(healthy, tick);
+      stalled.forEach(worker -> testWorker(worker, healthy));
       excludeSuspects(suspects, limitTicks);
     }
   }
@@ -162,7 +180,24 @@ public final class DegradedWorkerPolicy {
         LOSS_SECONDS
             + LOSS_SECONDS_PER_WORKER * known.size()
             + jobBytes / threadCount / RELOAD_BYTES_PER_THREAD_SECOND;
-    return lossSeconds / TICK_SECONDS + MEDIAN_WAIT_FACTOR * waitCounts[waitCounts.length / 2];
+    return lossSeconds / TICK_SECONDS
+        + RESTART_AGE_SHARE * updateRestartTicks()
+        + MEDIAN_WAIT_FACTOR * waitCounts[waitCounts.length / 2];
+  }
+
+  /** Returns the age of the oldest import that a loss would restart, or 0. */
+  private long updateRestartTicks() {
+    List<Long> attemptIds =
+        term.getState().getJobs().listRunningStages().stream()
+            .filter(stage ->
+                stage.getKind() == StageKind.STAGE_KIND_IMPORT
+                    && !stage.hasGrid()
+                    && !stage.getAttempt().getLayout().getToleratesLostWorkers())
+            .map(JobStage::getAttemptId)
+            .toList();
+    startTicksByAttempt.keySet().retainAll(attemptIds);
+    attemptIds.forEach(attemptId -> startTicksByAttempt.putIfAbsent(attemptId, tick));
+    return tick - startTicksByAttempt.values().stream().min(Long::compare).orElse(tick);
   }
 
   private void excludeSuspects(Map<WorkerInfo, Episode> suspects, double limitTicks) {
@@ -173,58 +208,62 @@ public final class DegradedWorkerPolicy {
     suspects.forEach((worker, episode) -> {
       WaitHistory history = getHistory(worker.getIncarnation());
       long hostBytes = Objects.requireNonNull(bytesByHost.get(worker.getHost()));
-      double waitedSeconds = episode.waitedTicks() * TICK_SECONDS;
-      if (!history.hasAnsweredLate()) {
-        testLatePeer(worker, history);
-      }
       if (episode.excessTicks() >= limitTicks
           && history.isAwaited(tick)
-          && history.hasAnsweredLate()
-          && waitedSeconds - history.countWaitsSinceHeartbeat() * TICK_SECONDS
-              > explainWaitSeconds(history, episode, hostBytes)) {
-        exclusions.excludeWorkers(
-            List.of(worker),
-            String.format(
-                Locale.ROOT, "other workers have waited for it during %.1f s", waitedSeconds));
-        readmission.recordExclusion(worker, history.listLatePeers(), tick);
-        history.clearWaits(tick);
+          && isAtFault(worker, episode)) {
+        excludeUnlessLoaded(worker, episode, hostBytes);
       }
     });
   }
 
-  /**
-   * A worker whose echoes get no reply is behind a cut, of which only one side must go, or behind a
-   * long queue. A link test passes the queue of a stage, since it uses another connection.
-   */
-  private void testLatePeer(WorkerInfo suspect, WaitHistory history) {
-    List<Long> latePeers = history.listLatePeers();
-    WorkerRecord tester =
-        latePeers.isEmpty()
-            ? null
-            : workers.findIncarnation(latePeers.get((int) (tick % latePeers.size())));
-    if (tester != null && testedSuspects.add(suspect)) {
-      tests.measureRate(
-          tester.getInfo(),
-          suspect,
-          rate -> {
-            testedSuspects.remove(suspect);
-            long peer = tester.getInfo().getIncarnation();
-            // A relay carries the test across a recorded cut.
-            if (rate > 0 && isIntactLink(suspect.getIncarnation(), peer)) {
-              history.recordLatePeer(peer, /* isAnswered= */ true, tick);
-            }
-          });
+  /** Returns whether the worker's own clock shows pauses, or other workers find its link slow. */
+  private boolean isAtFault(WorkerInfo worker, Episode episode) {
+    WaitHistory history = getHistory(worker.getIncarnation());
+    long lateNanos =
+        history.getCounters().getLateLoopNanos() - episode.baseline().getLateLoopNanos();
+    return suspectTests.hasSlowLink(worker)
+        || lateNanos / 1e9 >= MIN_PAUSED_SHARE * countReportedSeconds(history, episode);
+  }
+
+  /** Returns the part of the episode's waits that the worker's counters cover. */
+  private static double countReportedSeconds(WaitHistory history, Episode episode) {
+    return (episode.waitedTicks() - history.countWaitsSinceHeartbeat()) * TICK_SECONDS;
+  }
+
+  private void excludeUnlessLoaded(WorkerInfo worker, Episode episode, long hostBytes) {
+    WaitHistory history = getHistory(worker.getIncarnation());
+    WaitReport counters = history.getCounters();
+    WaitReport baseline = episode.baseline();
+    double rate = tests.getReferenceRate(episode.startTick());
+    double loopSeconds = (counters.getBusyLoopCpuNanos() - baseline.getBusyLoopCpuNanos()) / 1e9;
+    double processSeconds =
+        (counters.getCompetingCpuNanos() - baseline.getCompetingCpuNanos()) / 1e9;
+    double reportedSeconds = countReportedSeconds(history, episode);
+    if (reportedSeconds * rate > TRANSFER_TIME_FACTOR * (double) hostBytes
+        && reportedSeconds > LOOP_TIME_FACTOR * loopSeconds
+        && reportedSeconds > PROCESS_TIME_FACTOR * processSeconds) {
+      exclusions.excludeWorkers(
+          List.of(worker),
+          String.format(
+              Locale.ROOT,
+              "other workers have waited for it during %.1f s, in which it had %.1f MB to transfer"
+                  + " (others reach %.0f MB/s), and its event loop was busy for %.2f s and shared"
+                  + " the processor for %.2f s",
+              episode.waitedTicks() * TICK_SECONDS,
+              hostBytes / 1e6,
+              rate / 1e6,
+              loopSeconds,
+              processSeconds));
+      readmission.recordExclusion(worker, history.listLatePeers(), tick);
+      history.clearWaits(tick);
     }
   }
 
-  /** Returns the wait that a healthy worker could have caused with the same load. */
-  private double explainWaitSeconds(WaitHistory history, Episode episode, long byteCount) {
-    double rate = tests.getReferenceRate(episode.startTick());
-    long loopNanos =
-        history.getCounters().getBusyLoopCpuNanos() - episode.baseline().getBusyLoopCpuNanos();
-    return rate == 0
-        ? Double.POSITIVE_INFINITY
-        : Math.max(TRANSFER_TIME_FACTOR * (byteCount / rate), LOOP_TIME_FACTOR * (loopNanos / 1e9));
+  private void testWorker(WorkerInfo worker, List<WorkerInfo> healthy) {
+    WaitHistory history = getHistory(worker.getIncarnation());
+    if (history.isAwaitedByAnyPeer(tick)) {
+      suspectTests.advanceTests(worker, history, LinkTests.selectRemote(healthy, worker));
+    }
   }
 
   /** Returns the bytes of the busier direction. */

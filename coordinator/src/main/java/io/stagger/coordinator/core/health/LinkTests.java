@@ -16,9 +16,15 @@ import java.util.function.DoubleConsumer;
 
 /** Has workers measure the rates of links, and keeps the rate between two healthy workers. */
 final class LinkTests {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
   private static final long REFERENCE_INTERVAL_TICKS = 3;
   private static final int MAX_REFERENCE_COUNT = 256;
+
+  /** A test passes at this share of the rate between healthy workers. */
+  private static final double MIN_REFERENCE_SHARE = 0.25;
+
+  /** A test also passes at this rate, above which it mostly measures the delays of scheduling. */
+  private static final double SUFFICIENT_BYTES_PER_SECOND = 20e6;
 
   private final Term term;
   private final Map<Long, DoubleConsumer> callbacksByTestId = new HashMap<>();
@@ -31,6 +37,13 @@ final class LinkTests {
     this.term = term;
     // A result for an earlier leader must not match a test of this one.
     lastTestId = term.getNumber() << Integer.SIZE;
+  }
+
+  /** Returns those of {@code testers} on other hosts than {@code peer}, or all if none is. */
+  static List<WorkerInfo> selectRemote(List<WorkerInfo> testers, WorkerInfo peer) {
+    List<WorkerInfo> remote =
+        testers.stream().filter(tester -> !tester.getHost().equals(peer.getHost())).toList();
+    return remote.isEmpty() ? testers : remote;
   }
 
   /** Calls {@code onRate} once, with bytes per second, or with 0 after a timeout. */
@@ -59,6 +72,13 @@ final class LinkTests {
   double getReferenceRate(long tick) {
     List<Double> rates = referenceRatesByTick.tailMap(tick).values().stream().sorted().toList();
     return rates.isEmpty() ? 0 : rates.get(rates.size() / 2);
+  }
+
+  /** Judges the {@code rate} of a test that began at {@code tick}. */
+  boolean isHealthyRate(double rate, long tick) {
+    double referenceRate = getReferenceRate(tick - WaitHistory.RECENT_TICKS);
+    return rate >= SUFFICIENT_BYTES_PER_SECOND
+        || (referenceRate > 0 && rate >= MIN_REFERENCE_SHARE * referenceRate);
   }
 
   /** Tests another pair of {@code healthy} workers, unless a test is running or recent. */

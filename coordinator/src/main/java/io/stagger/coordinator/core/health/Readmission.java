@@ -25,12 +25,6 @@ final class Readmission {
 
   private static final long TEST_INTERVAL_TICKS = 5;
 
-  /** A test passes at this share of the rate between healthy workers. */
-  private static final double MIN_REFERENCE_SHARE = 0.25;
-
-  /** A test also passes at this rate, above which it mostly measures the delays of scheduling. */
-  private static final double SUFFICIENT_BYTES_PER_SECOND = 20e6;
-
   private static final class Progress {
     private List<Long> latePeers = List.of();
     private int exclusionCount;
@@ -82,19 +76,14 @@ final class Readmission {
         worker,
         rate -> {
           testedHosts.remove(worker.getHost());
-          double referenceRate = tests.getReferenceRate(tick - WaitHistory.RECENT_TICKS);
-          boolean hasPassed =
-              rate >= SUFFICIENT_BYTES_PER_SECOND
-                  || (referenceRate > 0 && rate >= MIN_REFERENCE_SHARE * referenceRate);
+          boolean hasPassed = tests.isHealthyRate(rate, tick);
           progress.score = Math.max(0, progress.score + (hasPassed ? 1 : -FAILURE_PENALTY));
         });
   }
 
   private static List<WorkerInfo> selectTesters(
       WorkerInfo worker, List<Long> latePeers, List<WorkerInfo> healthy) {
-    List<WorkerInfo> remote =
-        healthy.stream().filter(tester -> !tester.getHost().equals(worker.getHost())).toList();
-    List<WorkerInfo> candidates = remote.isEmpty() ? healthy : remote;
+    List<WorkerInfo> candidates = LinkTests.selectRemote(healthy, worker);
     List<WorkerInfo> late =
         candidates.stream().filter(tester -> latePeers.contains(tester.getIncarnation())).toList();
     return late.isEmpty() ? candidates : late;

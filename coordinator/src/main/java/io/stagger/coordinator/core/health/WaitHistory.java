@@ -33,9 +33,16 @@ final class WaitHistory {
    * A period with more than the tolerated share of waits: a cumulative sum that restarts at 0.
    *
    * @param excessTicks the waited ticks beyond that share
-   * @param baseline the worker's counters from before the period
+   * @param baseline the worker's counters from before the period, and before the stall that led to
+   *     it
+   * @param isStalled whether at least one peer has waited for most of the last interval
    */
-  record Episode(double excessTicks, long waitedTicks, long startTick, WaitReport baseline) {}
+  record Episode(
+      double excessTicks,
+      long waitedTicks,
+      long startTick,
+      WaitReport baseline,
+      boolean isStalled) {}
 
   private static final class Interval {
     private final long startTick;
@@ -57,16 +64,16 @@ final class WaitHistory {
 
   private final Deque<Interval> intervals = new ArrayDeque<>();
   private final Map<Long, Long> lastTickByLatePeer = new LinkedHashMap<>();
-  private final Map<Long, Long> lastTickByAnsweredPeer = new HashMap<>();
 
   /** The episode at the start of {@link #intervals}. */
   private Episode earlierEpisode;
 
   private long lastWaitedTick;
+  private long lastSingleWaitTick;
 
   WaitHistory(long tick, WaitReport counters) {
     intervals.add(new Interval(tick, counters, counters));
-    earlierEpisode = new Episode(0, 0, tick, counters);
+    earlierEpisode = new Episode(0, 0, tick, counters, false);
   }
 
   WaitReport getCounters() {
@@ -83,15 +90,8 @@ final class WaitHistory {
   }
 
   /** Records a late echo between this worker and {@code peer}, whichever of them is at fault. */
-  void recordLatePeer(long peer, boolean isAnswered, long tick) {
+  void recordLatePeer(long peer, long tick) {
     lastTickByLatePeer.put(peer, tick);
-    if (isAnswered) {
-      lastTickByAnsweredPeer.put(peer, tick);
-    }
-  }
-
-  boolean hasAnsweredLate() {
-    return lastTickByAnsweredPeer.size() >= 2;
   }
 
   int countLatePeers() {
@@ -107,6 +107,7 @@ final class WaitHistory {
     for (Interval interval : intervals) {
       long lastTick = Math.min(endTick, interval.endTick) - 1;
       for (long tick = Math.max(startTick, interval.startTick); tick <= lastTick; tick++) {
+        lastSingleWaitTick = Math.max(lastSingleWaitTick, tick);
         Long firstPeer = interval.firstPeerByTick.putIfAbsent(tick, peer);
         if (firstPeer != null && firstPeer != peer) {
           interval.waitedTicks.add(tick);
@@ -121,13 +122,18 @@ final class WaitHistory {
     return tick - lastWaitedTick <= REPORT_DELAY_TICKS;
   }
 
+  /** As {@link #isAwaited}, but one peer is enough. */
+  boolean isAwaitedByAnyPeer(long tick) {
+    return tick - lastSingleWaitTick <= REPORT_DELAY_TICKS;
+  }
+
   /** Ends the episode. The late peers stay, since they decide the attribution of further waits. */
   void clearWaits(long tick) {
     for (Interval interval : intervals) {
       interval.firstPeerByTick.clear();
       interval.waitedTicks.clear();
     }
-    earlierEpisode = new Episode(0, 0, tick, getCounters());
+    earlierEpisode = new Episode(0, 0, tick, getCounters(), false);
   }
 
   /** Counts the waited ticks since the last heartbeat, whose load is not known yet. */
@@ -143,7 +149,6 @@ final class WaitHistory {
   /** Returns the current episode, and discards the details that are no longer recent. */
   Episode updateEpisode(long tick, double limitTicks) {
     lastTickByLatePeer.values().removeIf(lastTick -> tick - lastTick > RECENT_TICKS);
-    lastTickByAnsweredPeer.values().removeIf(lastTick -> tick - lastTick > RECENT_TICKS);
     while (intervals.getFirst().endTick < tick - RECENT_TICKS) {
       earlierEpisode = extendEpisode(earlierEpisode, intervals.removeFirst(), tick, limitTicks);
     }
@@ -161,7 +166,12 @@ final class WaitHistory {
     Episode start =
         episode.excessTicks() > 0
             ? episode
-            : new Episode(0, 0, interval.startTick, interval.previousCounters);
+            : new Episode(
+                0,
+                0,
+                interval.startTick,
+                episode.isStalled() ? episode.baseline() : interval.previousCounters,
+                episode.isStalled());
     long tickCount = Math.max(0, Math.min(endTick, interval.endTick) - interval.startTick);
     int waitedCount = interval.waitedTicks.size();
     double excessTicks =
@@ -170,6 +180,7 @@ final class WaitHistory {
         start.excessTicks() + excessTicks,
         start.waitedTicks() + waitedCount,
         start.startTick(),
-        start.baseline());
+        start.baseline(),
+        tickCount == 0 ? start.isStalled() : 2L * interval.firstPeerByTick.size() > tickCount);
   }
 }

@@ -44,13 +44,21 @@ final class ExclusionPolicy {
     NEEDED
   }
 
+  /** A stage that has stored its listing no longer needs the hosts that only had to be listed. */
+  private record StageProgress(String jobId, StageKind kind, boolean hasCheckpoint) {
+    static StageProgress of(JobStage stage) {
+      return new StageProgress(
+          stage.job().getId(), stage.getKind(), stage.getRecord().hasCheckpoint());
+    }
+  }
+
   private final Term term;
   private final Admission admission;
   private final DeferredFailures deferredFailures;
   private final BrokenLinkPolicy brokenLinks;
   private final RepairScheduler repair;
   private final WorkerExclusions exclusions;
-  private final Set<String> jobIdsNeedingAllHosts = new HashSet<>();
+  private final Set<StageProgress> stagesNeedingAllHosts = new HashSet<>();
   private final Set<String> jobIdsNeedingAllWorkers = new HashSet<>();
 
   ExclusionPolicy(
@@ -73,12 +81,12 @@ final class ExclusionPolicy {
             ? term.getState().getJobs().findAttempt(report.getAttemptId())
             : null;
     if (stage != null) {
-      jobIdsNeedingAllHosts.add(stage.job().getId());
+      stagesNeedingAllHosts.add(StageProgress.of(stage));
     }
   }
 
   void retainJobs(List<String> jobIds) {
-    jobIdsNeedingAllHosts.retainAll(jobIds);
+    stagesNeedingAllHosts.removeIf(stage -> !jobIds.contains(stage.jobId()));
     jobIdsNeedingAllWorkers.retainAll(jobIds);
   }
 
@@ -101,12 +109,15 @@ final class ExclusionPolicy {
             || ExportOptions.parse(job.getSpec().getExport().getOptionsMap()).onWorkers();
     Selection selection = new Selection(job, Set.copyOf(marked));
     // Without the hosts that block it, a job that is not accepted fails as if they were down.
-    selection.keepsHosts = isPresenceListing(job) || (job.getAccepted() && needsAllHosts(job));
+    selection.keepsHosts = isPresenceListing(job) || (job.getAccepted() && hasNeededAllHosts(job));
     selection.excludeSides(cuts.stream().filter(cut -> brokenLinks.hasBlocked(cut, job)).toList());
     deferredFailures.setUnreachableWorkers(job.getId(), selection.excluded);
     if (!triesAllWorkers) {
-      selection.keepsHosts |= needsAllHosts(job);
+      // Relays carry the messages across a cut, so the hosts of its sides stay for the whole
+      // import.
+      selection.keepsHosts |= hasNeededAllHosts(job);
       selection.excludeSides(cuts);
+      selection.keepsHosts = isPresenceListing(job) || needsAllHosts(job);
       marked.forEach(worker -> selection.tryExclude(List.of(worker)));
     }
     removeMembers(job, selection.members.stream().filter(selection.excluded::contains).toList());
@@ -141,9 +152,17 @@ final class ExclusionPolicy {
         && ListingRoles.isPresence(job.getSpec().getInput().getOptionsMap());
   }
 
+  private boolean hasNeededAllHosts(JobRecord job) {
+    return needsAllHosts(job)
+        || (isReadingInput(job)
+            && stagesNeedingAllHosts.stream().anyMatch(stage -> stage.jobId().equals(job.getId())));
+  }
+
   private boolean needsAllHosts(JobRecord job) {
     return isReadingInput(job)
-        && (jobIdsNeedingAllHosts.contains(job.getId())
+        && (JobStage.listStages(job).stream()
+                .map(StageProgress::of)
+                .anyMatch(stagesNeedingAllHosts::contains)
             || job.getStagesList().stream()
                 .anyMatch(stage -> stage.getCheckpoint().getNeedsAllHosts()));
   }
