@@ -12,6 +12,9 @@ A review had blamed the reduce, which every loss repeated. Each figure below is 
 | Only a partition's two slots steal; a joiner first maps one slice for nobody | 6 | Rounds of 33 and 27 s. Each lost worker had already sent its sums, and the youngest worker needed 5.5 s to rebuild its share. |
 | After two losses, sums outlive their sender | 10 | All 30 rounds in 160 s, verified, with 39 losses |
 
+The final code ran twice more while a test suite shared its cores. One run was in its last round at the timeout of 180 s, in a second attempt whose cause was not logged.
+The other took 167 s, without verification, and ended a round at least every 16 s. So the job progresses steadily, but has little margin on four cores.
+
 **Wrong guess: the repeated reduce.** It matters for a large model, where each worker sent 15 to 115 MB again, but it was not what stopped this job. A round ended only
 if the lost slices were rebuilt between two losses, and each loss took finished work with it.
 
