@@ -7,4 +7,4 @@
 - **Cost:** More checkpoints are written after a failed attempt.
 - **Test:** `CheckpointProgressTest.shortAttemptsRepeatFewOfAFixedCountOfRounds`: 60 rounds took 93 in four attempts, against 146 in six.
 
-Each loss [still ends the attempt](../graph-loss-cost.md#open).
+On real processes and a loaded machine, in one run each, the job took 4.4 times as long before and 2.3 times after, with a loss every 0.4 of the undisturbed time. Each loss [still ends the attempt](../graph-loss-cost.md#open).
