@@ -33,6 +33,9 @@ public final class DegradedWorkerPolicy {
   private static final double LOSS_SECONDS_PER_WORKER = 0.01;
   private static final double RELOAD_BYTES_PER_THREAD_SECOND = 1e9;
 
+  /** An import parses a lost share again, where an iteration only reads its blocks. */
+  private static final int IMPORT_RELOAD_FACTOR = 5;
+
   /** A loss that restarts an attempt is worth about half of that attempt's age in waits. */
   private static final double RESTART_AGE_SHARE = 1.0 / 3;
 
@@ -172,7 +175,9 @@ public final class DegradedWorkerPolicy {
         histories.values().stream().mapToInt(WaitHistory::countRecentWaits).sorted().toArray();
     double jobBytes =
         term.getState().getJobs().listRunningStages().stream()
-            .mapToLong(stage -> stage.job().getReservation().getMemoryBytes())
+            .mapToLong(stage ->
+                stage.job().getReservation().getMemoryBytes()
+                    * (stage.getKind() == StageKind.STAGE_KIND_IMPORT ? IMPORT_RELOAD_FACTOR : 1))
             .max()
             .orElse(0);
     int threadCount = Math.max(1, known.stream().mapToInt(WorkerInfo::getThreadCount).sum());
