@@ -128,15 +128,23 @@ public final class ReplacementTable {
       JobRecord job = state.getJobs().findJob(jobId);
       ReplacementRecord known =
           recordsByJobId.getOrDefault(jobId, ReplacementRecord.getDefaultInstance());
+      Manifest result = findResult(jobId);
       if (job != null
           && job.getExportVersion() == 0
-          && findResult(jobId) != null
-          && id.getScope() > known.getScope()) {
+          && result != null
+          && id.getScope() > known.getScope()
+          && precedesScope(result, id.getScope())) {
         BlockRef.Builder block =
             BlockRef.newBuilder().setId(id).setLength(-id.getWriter()).setCrc32C(id.getIndex());
         putManifestBlock(block.build(), Phase.PHASE_REPORTED);
       }
     }
+  }
+
+  /** A job that has completed again since a restore has a newer result than the lost history. */
+  private static boolean precedesScope(Manifest result, long scope) {
+    return result.getEntriesList().stream()
+        .allMatch(entry -> entry.getBlock().getId().getScope() < scope);
   }
 
   /** Marks the reported block {@code id} as read. Returns its job's id, or null if it is stale. */

@@ -41,6 +41,23 @@ class RecomputeRestoreScenarioTest extends RecomputeScenario {
   }
 
   @Test
+  void aJobThatCompletesAfterTheRestoreKeepsItsOwnResult() {
+    String jobId = awaitIteration(workload.createSpec());
+    Backup backup = cluster.getConsensus().takeBackup();
+    setSlowdown(1);
+    awaitEnd(jobId);
+    recomputeResult(jobId);
+    restoreBackup(backup);
+    awaitEnd(jobId);
+    Manifest result = getRecord(jobId).getLastRound();
+
+    cluster.listWorkers().forEach(NodeSlot::losePower);
+    restartHolders(cluster.listWorkers());
+
+    assertThat(client.readRound(jobId, false).manifest()).isEqualTo(result);
+  }
+
+  @Test
   void aRecomputedResultIsReadable() {
     String jobId = submitJob(workload.createSpec());
     awaitEnd(jobId);
