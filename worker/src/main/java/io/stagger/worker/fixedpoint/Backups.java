@@ -55,6 +55,7 @@ final class Backups {
   private final Links links;
   private final StatusBoard board;
   private final UnitTable table;
+  private final WorkerMemory memory;
   private final DoubleSupplier recentLossCount;
   private final Runnable onEvent;
   private final Map<Integer, ForeignBackup> foreignBackups = new TreeMap<>();
@@ -72,6 +73,7 @@ final class Backups {
       Links links,
       StatusBoard board,
       UnitTable table,
+      WorkerMemory memory,
       DoubleSupplier recentLossCount,
       Runnable onEvent) {
     this.grid = grid;
@@ -80,6 +82,7 @@ final class Backups {
     this.links = links;
     this.board = board;
     this.table = table;
+    this.memory = memory;
     this.recentLossCount = recentLossCount;
     this.onEvent = onEvent;
   }
@@ -171,6 +174,9 @@ final class Backups {
     }
     if (unit.backupHolder >= 0 && isStaying(unit.backupHolder)) {
       return unit.backupHolder;
+    }
+    if (!memory.canSendForeignBackups()) {
+      return -1;
     }
     Placement placement = grid.getPlacement();
     String localDomain = placement.getWorker(grid.getLocalSlot()).getFailureDomain();
@@ -304,10 +310,14 @@ final class Backups {
     }
     if (grid.isHeld(backup.getUnit())) {
       restoreLater(backup, payload);
-    } else {
+    } else if (memory.canKeepForeignBackups(countForeignBytes() + payload.remaining())) {
       foreignBackups.put(backup.getUnit(), new ForeignBackup(sender, backup, payload));
       forwardedBackups.remove(backup.getUnit());
     }
+  }
+
+  private long countForeignBytes() {
+    return foreignBackups.values().stream().mapToLong(stored -> stored.payload().remaining()).sum();
   }
 
   private void restoreLater(Backup backup, ByteBuffer payload) {

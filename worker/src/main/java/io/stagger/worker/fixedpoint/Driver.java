@@ -129,7 +129,8 @@ final class Driver
     tree = new ReportTree(grid, job, executor, links, this);
     writer = new SnapshotWriter(checkpointer, tree, onEvent);
     backups =
-        new Backups(grid, job, executor, links, board, table, this::countRecentLosses, onEvent);
+        new Backups(
+            grid, job, executor, links, board, table, memory, this::countRecentLosses, onEvent);
     runner =
         new UnitRunner(
             context, grid, job, executor, links, board, inboxes, table, exchange, tree, writer,

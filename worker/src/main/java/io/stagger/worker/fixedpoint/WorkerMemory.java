@@ -24,13 +24,16 @@ final class WorkerMemory {
   private final double residentBytesPerBlockByte;
   private final UnitTable table;
   private final CacheBudget budget;
+  private final StoredGraphMetadata graph;
+  private long maxBackupBytes;
+  private long ownedValueBytes;
 
   WorkerMemory(StageAssignment assignment, long memoryBytes, UnitTable table, UnitJob job) {
     this.memoryBytes = memoryBytes;
     this.table = table;
     allowsCaches = assignment.getOutOfMemoryCount() == 0;
     budget = job.getCacheBudget();
-    StoredGraphMetadata graph = job.getGraph();
+    graph = job.getGraph();
     long blockBytes =
         assignment.getSource().getEntriesList().stream()
             .mapToLong(entry -> entry.getBlock().getLength())
@@ -83,6 +86,25 @@ final class WorkerMemory {
         !allowsCaches
             ? 0
             : Math.max(getMaxCopyBytes(), Math.min(spareBytes / 2, sumBlockBytes(isOwned))));
+    maxBackupBytes = allowsCaches ? spareBytes / 8 : 0;
+    ownedValueBytes =
+        table.listUnits().stream()
+            .filter(isOwned)
+            .mapToLong(unit -> (long) Double.BYTES * graph.getUnitVertexCount(unit.index))
+            .sum();
+  }
+
+  /**
+   * Returns whether this worker may keep {@code byteCount} of backups as a third worker. Admission
+   * counts none of them, so they get an eighth of what the units leave.
+   */
+  boolean canKeepForeignBackups(long byteCount) {
+    return byteCount <= maxBackupBytes;
+  }
+
+  /** Returns whether that much also covers the values of all owned units, while they are sent. */
+  boolean canSendForeignBackups() {
+    return ownedValueBytes <= maxBackupBytes;
   }
 
   private long sumHeapBytes(Predicate<HeldUnit> included) {
