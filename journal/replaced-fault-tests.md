@@ -81,3 +81,5 @@ A model that wrote none of them read these in the same way. Every restored case 
 
 `SlotReplacementScenarioTest` slows k-means 300 times instead of 100. With [earlier steals](exact-round-slow-workers.md), the job was in round 9 of 11 when its first loss was declared,
 and ended before the second fault had run its course. The faults and assertions are unchanged, and a model that did not make the change accepted it.
+
+`DegradedWorkerTest` was expected to fail, on a fake leader, which cannot see a decision of the real one. `DegradedWorkerScenarioTest.aJobTakesLittleLongerThanWithoutTheWorker` replaces it on the whole simulated cluster, and a second reader (model) accepted it on the condition that the link stays as slow. It has the same pauses, the same 200,000 ns a byte, now in both directions, and the same limit of 1.5. Its reference is stricter, because that worker is down before the job starts, and it covers both runtimes and both imports. Its graph has 10,000 vertices instead of 2,000.
