@@ -117,7 +117,7 @@ train_cluster() {
 }
 
 train_local() {
-  (run_java "${local_options[@]}" "@$work_directory/worker.options" -XX:AOTMode=record \
+  (run_java "${local_options[@]}" "$vector_options" "@$work_directory/worker.options" -XX:AOTMode=record \
     -XX:AOTConfiguration="$work_directory/worker.conf" -XX:ActiveProcessorCount=8 \
     -cp "$cli_jar" io.stagger.cli.LocalTraining "$work_directory")
 }

@@ -87,6 +87,7 @@ run_java() {
 STAGGER_HOME=${BASH_SOURCE[0]%/bin/lib/*}
 find_jdk
 worker_options=@$STAGGER_HOME/bin/lib/worker.options
+vector_options=@$STAGGER_HOME/bin/lib/vector-compilation.options
 client_options=("@$STAGGER_HOME/bin/lib/"{command,client}.options)
 local_options=("@$STAGGER_HOME/bin/lib/"{command,worker,local}.options)
 product_directory=$STAGGER_HOME

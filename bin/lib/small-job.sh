@@ -1,11 +1,16 @@
 # Sourced by bin/stagger. A small graph job ends before the code of the optimizing compiler repays
 # its compilation; see journal/local-cluster.md. k-means needs that compiler for its vector code.
 
+# is_graph_job COMMAND: whether it is a built-in graph job.
+is_graph_job() {
+  [[ $1 =~ ^(pagerank|wcc|sssp|bfs)$ ]]
+}
+
 # is_small_graph_job ARGUMENT...: whether the command is a built-in graph job whose --input is a
 # local file or directory below 16 MiB.
 is_small_graph_job() {
   local argument previous='' input=''
-  [[ $1 =~ ^(pagerank|wcc|sssp|bfs)$ ]] || return
+  is_graph_job "$1" || return
   for argument; do
     if [[ $previous == --input ]]; then input=$argument; fi
     if [[ $argument == --input=* ]]; then input=${argument#*=}; fi

@@ -106,6 +106,7 @@ final class NodeCommandLine {
     command.addAll(
         List.of(
             toOptionFileArgument("worker.options"),
+            toOptionFileArgument("vector-compilation.options"),
             "-D" + NodeMain.MEMORY_PROPERTY + "=" + settings.getWorkerMemoryBytes() / MIB + "m",
             "-Xmx" + computeMaxHeapBytes(dataBytes) / MIB + "m",
             "-XX:ActiveProcessorCount=" + threadCount));

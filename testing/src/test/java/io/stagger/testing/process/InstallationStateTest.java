@@ -161,6 +161,19 @@ class InstallationStateTest {
     assertThat(runBash(script, arguments)).isEqualToIgnoringNewLines(Boolean.toString(expected));
   }
 
+  @ParameterizedTest
+  @CsvSource({"kmeans, true", "pagerank, false"})
+  void aLocalGraphJobHasNoPatternOfCompileThresholds(String command, boolean hasPattern)
+      throws IOException {
+    String script =
+        """
+        export STAGGER_SKIP_BUILD=1 STAGGER_JAVA_OPTIONS=-XX:+PrintVMOptions
+        "$1/bin/stagger" "$3" --local --help 2>&1
+        """;
+
+    assertThat(runBash(script, command).contains("CompileThresholdScaling")).isEqualTo(hasPattern);
+  }
+
   @Test
   void stopFindsTheNodesOfAMovedDirectory() throws IOException {
     Path original = directory.resolve("original");
