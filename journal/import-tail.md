@@ -51,3 +51,66 @@ A surplus unit gets a home in its builder's group, so that the builder is its st
   `index` and `resolve` began with a fetch from all workers, which cannot end before the slowest has answered.
 - **Small imports.** Four one-core workers ranked 15 million edges in crawl order, the share of `box`, on a machine with a load of 35. The results were not verified. In two clusters of each build, the import took 4.1 and 4.2 s against 2.6 and 2.4 s in 9d369297 as the first job, and 0.9 to 1.2 s against 0.5 to 0.9 s afterward.
   Parsing took 0.6 thread-seconds in both, the row checksum included. `build` and its copies took 0.38 of 0.86 s, and that release's iteration overlaps its import's end. The first job also compiles for 11 core-seconds against 8, with its iteration. Nothing was changed.
+
+## Small graphs against 9d369297
+
+The aim was that PageRank on `box` and `peer` takes no longer than in that release. **It is missed.** Neither workload was run at its size: all figures here are from 4 cores of a shared AVX2 machine.
+
+### One change: no threshold pattern in a local graph job
+
+With `--local`, C1 used 3.4 s of CPU against 1.5 s in that release, although it compiled fewer methods (3,700 against 4,600).
+`perf` put a quarter of C1's time in `CompilationPolicy::select_task`, and another third in matching methods against a `CompileThresholdScaling` pattern.
+A compiler walks its whole queue for each task that it takes, and the recorded profiles queue thousands of methods at the start. The only such pattern is for k-means' vector code, so it moved to `vector-compilation.options`, which a graph job with `--local` omits.
+
+Whole commands in seconds, alternating, with the JVM caches, at a load of about 14. The engine certified each result, and one run on 15 million edges passed `stagger verify`.
+
+| Edges | With the pattern | Without | 9d369297 | C1's CPU time: with; without; that release |
+|--:|---|---|---|---|
+| 25 million | 5.3, 5.6, 5.4 | **4.0, 3.9, 4.2** | 3.5, 3.7, 3.5 | 3.4; 1.8; 1.5 |
+| 100 million | 8.5, 9.7, 8.8 | 8.6, 9.1, 8.9 | 7.4, 9.2, 7.1 | 3.9; 2.4; 1.8 |
+
+So the ratio fell from 1.54 to 1.14 at the share of `peer`, which is 6 million edges a core. At 100 million edges on four cores, the import gained 0.2 to 0.6 s, but the whole command gained nothing, and the ratio is 1.2.
+Workers and k-means keep their options.
+
+| Also tried, on 25 million edges, two runs each | Result |
+|---|---|
+| No `dontinline` patterns | C1 saved about 0.5 s of CPU, and C2 lost more. |
+| No replay of the recorded profiles | 4.8 and 5.0 s against 5.9, but compute threads used 7 s against 5.5. It [lost on 100 million edges](local-cluster.md). |
+
+### What stands in the way
+
+- **`peer`: C2.** It uses 4.1 to 4.5 s of CPU against 2.6 to 3.0 at 25 million edges, and 5.9 to 7.0 against 3.4 to 4.2 at 100 million, for 1,230 methods against 780. Compute threads use about 10% more, and the import alone now takes as long as that release's.
+- **`box`: the compilers share each worker's only core.** Four such workers ranked 15 million edges. The compilers had 59% of their samples in the first job, 48% in the second and 36% in the third.
+  In a15f75d7's log of C2, 45% of the time is for `fixedpoint.unit` and 31% for the import, and no method has over 7%. Threshold patterns are not among a worker's most frequent symbols.
+- **Not the import's coordination.** In a warm import of 0.99 s, each barrier took 10 to 35 ms, 85 ms in all. Its phases were within 20% of their threads' task time, and the iteration started 76 ms after the last block was reported. Disk threads used 0.2 s of CPU against 0.4.
+- **The import's loops are flat.** They use about 70 ns an edge: 44% in `parse`, 27% in `build` and 15% in `collect`. The largest method has 10%. Clipping pages at the ends of ranges has 5%, and the row checksum 4%.
+- **The event loop** uses 1.2 to 1.6 s a job against 0.8 to 1.0, mostly for the iteration's tasks and messages.
+
+| Job of a new cluster, one run | Import, s | That release | Whole job | That release |
+|---|--:|--:|--:|--:|
+| First | 2.85 | 2.19 | 5.71 | 4.08 |
+| Second | 1.03 | 0.76 | 2.77 | 2.25 |
+| Third | 0.71 | 0.71 | 1.95 | 1.74 |
+
+**A pause that both releases have.** Five seconds after a block is deleted, `AttemptTable` notes memory to release, and the next timer of any earlier attempt or the start of an import then collects it, even while an attempt runs.
+In jobs that followed each other at once, that stopped a worker for 40 to 70 ms in about every second job. I left it, because admission counts on that space.
+
+## The middle phases on 250 machines
+
+The aim was 10 s for `collect`, `index` and `resolve`. They took **16.0 s** in a first night under `rotating`, and 5.6 to 8.4 s in four jobs on 32 machines. Nothing was changed for this aim.
+
+| Seconds | `collect` | `index` | `resolve` | All | `build` |
+|---|--:|--:|--:|--:|--:|
+| The phase | 4.8 | 3.5 | 7.7 | 16.0 | 21.8 |
+| The median machine's tasks, divided by its four threads | 1.8 | 1.1 | 1.5 | 4.4 | 6.5 |
+| From the previous phase's last task to the median machine's first | 0.4 | 1.4 | 0.5 | 2.3 | 0.5 |
+| The median machine's other waiting | 0.1 | 0.8 | 0.2 | 1.1 | 3.5 |
+| From the median machine's end to the last one's | 2.4 | 0.2 | 5.5 | 8.1 | 11.4 |
+
+- **Half of it is the tail.** One machine was last in `collect`, `resolve` and `build`. It was slowed, and its host also withheld 29 to 44% of its CPU time. In `resolve` its tasks took 4.5 times as long as others'.
+  It holds their inputs, so a worker that repeats one must fetch from it: the second last machine waited for transfers for 53% of that phase. Only `build` repeats inputs instead. Without these tails the three phases take 7.9 s.
+- **`index` waits for its exchange.** A machine sends about 125 MiB, which takes 1.3 s at the 94 MiB/s that `build` reaches at best, and resends 199 TCP segments a second, against 3 in `resolve`.
+  Its first task needs a reply from all 249 others, and started 1.3 s after the phase was planned. A first batch is 512 KiB for each worker, or 125 MiB if memory allows, so fetching and computing hardly overlap.
+  A smaller first batch could hide at most the 1.1 s of tasks, for more messages. I could not measure that on one machine.
+- **The scheduler is no longer the limit.** Reducing a phase's summaries and planning the next on all workers took 0.1 to 0.4 s.
+- **`build` waits for the links.** A machine sends 1.0 GiB of second copies, which is 11 s at that rate, against 6.5 s of tasks. Only fewer bytes, or copying during the iteration, would shorten it.
