@@ -71,18 +71,19 @@ Whole commands in seconds, alternating, with the JVM caches, at a load of about 
 
 So the ratio fell from 1.54 to 1.14 at the share of `peer`, which is 6 million edges a core. At 100 million edges on four cores, the import gained 0.2 to 0.6 s, but the whole command gained nothing, and the ratio is 1.2.
 Workers and k-means keep their options.
+One run before the change printed no JSON after 10 s, on the overloaded machine. I had discarded its standard error and exit status, it left no crash file, and over 40 later runs did not repeat it.
 
 | Also tried, on 25 million edges, two runs each | Result |
 |---|---|
 | No `dontinline` patterns | C1 saved about 0.5 s of CPU, and C2 lost more. |
-| No replay of the recorded profiles | 4.8 and 5.0 s against 5.9, but compute threads used 7 s against 5.5. It [lost on 100 million edges](local-cluster.md). |
+| No replay of the recorded profiles | 4.8 and 5.0 s against 5.4 to 7.2 in the neighboring runs, but compute threads used 7 s against 5.5. It [lost on 100 million edges](local-cluster.md). |
 
 ### What stands in the way
 
 - **`peer`: C2.** It uses 4.1 to 4.5 s of CPU against 2.6 to 3.0 at 25 million edges, and 5.9 to 7.0 against 3.4 to 4.2 at 100 million, for 1,230 methods against 780. Compute threads use about 10% more, and the import alone now takes as long as that release's.
 - **`box`: the compilers share each worker's only core.** Four such workers ranked 15 million edges. The compilers had 59% of their samples in the first job, 48% in the second and 36% in the third.
   In a15f75d7's log of C2, 45% of the time is for `fixedpoint.unit` and 31% for the import, and no method has over 7%. Threshold patterns are not among a worker's most frequent symbols.
-- **Not the import's coordination.** In a warm import of 0.99 s, each barrier took 10 to 35 ms, 85 ms in all. Its phases were within 20% of their threads' task time, and the iteration started 76 ms after the last block was reported. Disk threads used 0.2 s of CPU against 0.4.
+- **Not the import's coordination.** In a warm import of 0.99 s, each barrier took 14 to 24 ms, 76 ms in all. Tasks filled 85% of its phases, and the iteration started 76 ms after the last block was reported. Disk threads used 0.2 s of CPU against 0.4.
 - **The import's loops are flat.** They use about 70 ns an edge: 44% in `parse`, 27% in `build` and 15% in `collect`. The largest method has 10%. Clipping pages at the ends of ranges has 5%, and the row checksum 4%.
 - **The event loop** uses 1.2 to 1.6 s a job against 0.8 to 1.0, mostly for the iteration's tasks and messages.
 
