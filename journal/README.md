@@ -24,6 +24,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [A unit's tasks, and what they send](unit-sweeps.md)
 - [The cost of a unit's data path](unit-data-path.md)
 - [The memory of a graph's iteration](graph-memory.md)
+- [What a lost worker costs a graph job](graph-loss-cost.md)
+- [Workers with a small share of a core](overloaded-workers.md)
 
 ## Graph import
 
@@ -41,6 +43,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Import as retryable tasks](import-tasks.md)
 - [The stored graph: a contract between import, iteration and membership](stored-graph.md)
 - [A job on a stored point dataset with ids was accepted although its result could not fit](stored-ids-exceed-disk.md)
+- [The tail of a graph import](import-tail.md)
 
 ## k-means and exact rounds
 
@@ -69,6 +72,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [Replicating points between one-core machines](point-replication.md)
 - [Points that exceed memory](point-streaming.md)
 - [k-means in bounded memory](kmeans-bounded-memory.md)
+- [The k-means search with only AVX2](kmeans-avx2.md)
+- [What a loss costs an exact round](exact-round-losses.md)
+- [Slow workers at the end of an exact round](exact-round-slow-workers.md)
 
 ## Membership, coordinators and storage
 
@@ -102,6 +108,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [Sockets beside the protocol thread](io-threads.md)
 - [Resident memory of workers](worker-memory.md)
 - [A recomputation never leaves a job worse off than waiting would](recomputation-invariant.md)
+- [Network cuts](network-cuts.md)
+- [Excluding a worker for which others wait](degraded-workers.md)
+- [Partial faults and the page-level share on separate machines](faults-on-separate-machines.md)
 
 ## Inputs and outputs
 

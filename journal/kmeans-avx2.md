@@ -102,6 +102,14 @@ No such CPU was available. Its 8-bit products were emulated exactly by two 7-bit
   With a pass of 55 µs (Zen 4) or 36 µs (Zen 5), and the overheads of the next table for panels of 32, I estimate 12% or 7% less time. That is within the estimate's error.
   `-Dstagger.kmeans.panelBounds=true` turns them on, for a comparison on such a machine.
 
+Two later runs on AMD EPYC family 25 with VNNI disagree, so the switch stays off. Both kept the inertia's bits.
+
+| Run | With panel bounds | Without |
+|---|--:|--:|
+| `page` under preemption: median thread-seconds of maps and their preparation, on 22 and 200 workers of one job | 567 | 626 |
+| The same machines in the night before, all without them | 618 | 621 |
+| `--local`, 400,000 points, k = 8,192, on 4 cores beside a coordinator, once each and in this order: user seconds | 91.4 | 88.1 |
+
 ## What stands in the way
 
 | Part, on C | Core-µs a point, of 1,110 |

@@ -282,3 +282,20 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `--init OUT` during an overwrite of `OUT` can exit with 2 instead of repeating the lookup | Seen; no fix tried |
 | A worker with `--worker-memory 3g` had 3,350 MiB resident during k-means | Fixed for workers of 560 MiB or more: [worker-memory](worker-memory.md) |
 | Generated web graphs need 24 to 26 rounds, and cnr-2000 needs 30. Generated hosts have at most 50,000 pages. | Seen: [lifted-graph](lifted-graph.md) |
+
+## Partial faults, losses and overload
+
+| Lead | State |
+|---|---|
+| A recomputed result is read, then expires or is deleted, and a restore follows. Its manifest block is gone, so the first run's values could be served. | Untried; from reading |
+| One worker reads all of a lost worker's point partitions again at once, which could exceed its memory | Untried; two runs peaked at 683 of 700 MiB |
+| A worker of an exact round holds one more encoded table, and copies of up to 1/64 of its memory under frequent losses. Admission counts neither. | Untried |
+| Block reads, uploads and repair still try an excluded worker, and rely on hedging | Untried with a further loss, or at scale |
+| A worker that is slowed more than four times can be excluded during an import, which may cost more than keeping it | Seen on one machine |
+| Among 1,000 healthy workers, k-means moved 6,855 slices in 10 rounds, and each export restarted because "a member is silent" | Seen: [overloaded-workers](overloaded-workers.md) |
+| The final rules of exclusion have not run on 1,000 workers | Untried |
+| A scheduler with one thread has no busy signal | Open |
+| Large k without prefixes has no panel bounds, and the replay of seeding has no prefixes | Open: [kmeans-avx2](kmeans-avx2.md) |
+| Repeating a slow holder's inputs in `collect` and `resolve`, as in `build`, would save up to 8 s on 250 machines | Open: [import-tail](import-tail.md) |
+| `AttemptTable` can run a full collection during an attempt, for blocks of an earlier job | Seen: [import-tail](import-tail.md) |
+| With VNNI, k-means' collector uses 26 core-seconds a machine on `page`, against 1 to 6 with AVX2 | Seen: [page-time-table](page-time-table.md) |

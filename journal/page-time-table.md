@@ -158,3 +158,51 @@ Ranks and labels verified, and k-means' inertia and last shift equal the first n
 That is **1.25 times** the first night, but only because k-means was long: it took 376 s against 359, and PageRank 254 s against 146. The iteration took 167 s against 62, in one attempt,
 with 7 global rounds instead of 1, and sent 2.1 TB instead of 0.7. Every loss still exchanges all totals, and backups are now more frequent after losses. I did not separate the two.
 **With VNNI, this PageRank would put the ratio above 1.3.** At a89603fe, preemption had raised the iteration only from 65 to 105 s, on warm JVMs and with another timetable.
+
+## Fourth run
+
+8cb3cc14 with seed 52, on new JVMs after 60 idle seconds. Ranks, labels and means verified. PageRank took 107 s and k-means 200 s: **307 s, 7 times the limit**, against a target of 200 s.
+The processors were a third kind, EPYC family 25 with VNNI, so no earlier run at full size is a control. On 32 such machines, a15f75d7 took 116 and 247 s.
+
+| Phase | Half, s | 90% | Last | Computing | Sending | Disk | Waiting | For what | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Graph: list | 3.2 | 3.2 | 3.3 | 12 | 4 | 12 | 70 | message 68 | |
+| Parse | 10.7 | 12.0 | 15.2 | 73 | 6 | 0 | 19 | others 12, message 6 | 9 waiting, 7 more tasks (last), 5 longer tasks, 3 slowed, 1 withheld |
+| Collect | 17.5 | 18.2 | 20.0 | 53 | 6 | 0 | 39 | others 15, transfer 13, message 7 | 13 more tasks, 4 longer tasks, 4 withheld, 2 slower processor, 1 slowed (last), 1 waiting |
+| Index | 23.3 | 23.4 | 23.5 | 26 | 19 | 1 | 51 | in-task 12, transfer 33 | |
+| Resolve | 25.6 | 26.1 | 31.2 | 33 | 8 | 1 | 55 | others 14, in-task 20, transfer 18 | 9 longer tasks, 5 waiting, 3 slowed (last), 3 slower processor, 3 withheld, 2 more tasks |
+| Build and copy | 41.3 | 46.5 | 53.0 | 31 | 28 | 5 | 32 | others 18, in-task 5, transfer 9 | 13 waiting, 6 more tasks, 2 slowed (last), 2 withheld, 1 longer tasks, 1 slower processor |
+| Open the units | 59.1 | 60.0 | 64.0 | 27 | 15 | 9 | 46 | message 37 | 14 waiting, 8 withheld, 3 slowed (last) |
+| Sweep | 97.1 | 97.2 | 97.7 | 64 | 23 | 0 | 9 | in-task 6 | |
+| Send totals | 98.0 | 99.3 | 101.3 | 36 | 37 | 2 | 17 | others 10, in-task 5 | 14 waiting (last), 5 longer tasks, 4 withheld, 1 slower processor, 1 unresponsive |
+| Export | 105.8 | 106.1 | 106.3 | 33 | 9 | 7 | 47 | others 6, transfer 9, message 31 | |
+| Points: read | 2.7 | 3.0 | 4.1 | 35 | 22 | 3 | 37 | others 11, transfer 9, message 12 | 12 longer tasks, 5 slower processor, 5 withheld (last), 3 slowed |
+| Seed | 13.3 | 13.3 | 13.6 | 29 | 19 | 3 | 46 | in-task 12, transfer 15, message 18 | 9 waiting, 7 withheld (last), 5 longer tasks, 2 slowed, 2 slower processor |
+| Round 1 | 39.4 | 41.2 | 43.5 | 80 | 6 | 0 | 12 | others 6 | 21 waiting (last), 2 longer tasks, 1 slowed, 1 withheld |
+| Rounds 2 to 19 | 191.8 | 192.0 | 192.2 | 78 | 9 | 0 | 11 | in-task 6 | 24 waiting (last), 1 withheld |
+| Export | 199.4 | 199.4 | 199.4 | 4 | 5 | 4 | 85 | transfer 8, message 70 | |
+
+| Gap | Aim | Before | Now | The change's own gain | What stands in the way |
+|---|--:|--:|--:|---|---|
+| k-means' compute threads without VNNI, core-seconds | 500 | 984 | Not run | 0.81 times on 32 machines, and 0.66 to 0.80 in [replays](kmeans-avx2.md) | The search has 89 of the 98 GMAC/s that oneDNN's instructions allow. With VNNI, this run needed 520. |
+| Waiting in k-means | 15% | 30% | 14% | 4 to 5% of the time, [simulated](exact-round-slow-workers.md) | Slower maps lower this share, so it does not show the aim on family 26. |
+| The tail of the build, to the import's end, s | 5 | 27 | 8 | 18 to 5 s, [simulated](import-tail.md) | The last two were slowed, and the copies are bound by the links. |
+| The middle phases, s | 10 | 19 | 16 | No change | 8 s are [tails of one slowed machine](import-tail.md), which holds its tasks' inputs. |
+| Until k-means' first round, s | 8 | 17 to 26 | 14 | No change | [Listing, reading, and five rounds of seeding](kmeans-seeding.md#what-keeps-the-first-round-above-8-s) |
+
+The compute threads alone would fill all cores for 37 s of PageRank and 131 s of k-means. So 200 s on these processors needs cheaper maps.
+One lead is k-means' collector: 26 core-seconds a machine with VNNI, also at a15f75d7, against 1 to 6 with AVX2.
+
+### Under preemption: 381 s
+
+The same machines, commit and input, on new JVMs. 34 machines were preempted, 25 of them at 73.5 s, 10 s into the iteration. Ranks and labels verified, and the inertia has the first night's bits. Every stage had one attempt.
+
+The night took **1.24 times** as long. PageRank's iteration took 67.2 s against 47.4, which is **1.42 times**, against 2.7 before and a target of 1.3.
+
+| Cost | Measurement |
+|---|---|
+| A tenth of the cores were gone for most of the iteration. | 11% of the core time |
+| The quarter of the burst that had no notice caused a second exchange of totals. | 266 publications a worker against 128, and 902 GB against 588 |
+| More sweeps | 18 rounds against 16 |
+| k-means began with the machines of the burst empty, so others read and sent their shards. | Reading ended at 19 s instead of 4. |
+| A machine vanished without notice before its points had second copies. | Seeding stood for 10 s, until the leader declared it down. |

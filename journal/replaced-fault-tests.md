@@ -83,3 +83,9 @@ A model that wrote none of them read these in the same way. Every restored case 
 and ended before the second fault had run its course. The faults and assertions are unchanged, and a model that did not make the change accepted it.
 
 `DegradedWorkerTest` was expected to fail, on a fake leader, which cannot see a decision of the real one. `DegradedWorkerScenarioTest.aJobTakesLittleLongerThanWithoutTheWorker` replaces it on the whole simulated cluster, and a second reader (model) accepted it on the condition that the link stays as slow. It has the same pauses, the same 200,000 ns a byte, now in both directions, and the same limit of 1.5. Its reference is stricter, because that worker is down before the job starts, and it covers both runtimes and both imports. Its graph has 10,000 vertices instead of 2,000.
+
+Two assertions named a mechanism that [was deleted](graph-loss-cost.md). Both tests keep their faults, and a second reader (model) accepted them. `GatheredSolveTest.checkpointsHaveSolvesWhileWorkerLeaves` requires no recovery after a notice, instead of one.
+`RepeatedLossTest.convergesWhileEachWorkerIsReplacedAfter` limits the rounds, instead of requiring a checkpoint in a recovery.
+
+The same reader accepted two more. The stored case of `RecomputeToleranceScenarioTest.aJobReturnsToTheImport…` asserts completion instead of a wait, since the dataset now keeps its partitions.
+The expected failure of `MovedLinkScenarioTest` became a case of its parameterized test.

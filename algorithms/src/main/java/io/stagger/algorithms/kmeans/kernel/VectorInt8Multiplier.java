@@ -20,9 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class VectorInt8Multiplier implements Multiplier {
   /**
-   * With VNNI, panel bounds need 30% fewer products, which should save about a tenth of a map. They
-   * are off there, since no such CPU has timed them. Turn them on if one confirms the gain; see
-   * journal/kmeans-avx2.md.
+   * With VNNI, panel bounds saved 9% of the maps' time in one run at k = 50,000, but nothing in one
+   * at k = 8,192, so they are off there. Turn them on for a large k; see journal/kmeans-avx2.md.
    */
   private static final boolean FORCES_PANEL_BOUNDS =
       Boolean.getBoolean("stagger.kmeans.panelBounds");
