@@ -7,6 +7,7 @@ import io.stagger.coordinator.core.membership.DirectiveSender;
 import io.stagger.coordinator.core.membership.FailureDomainProbe;
 import io.stagger.coordinator.core.membership.RollbackDetector;
 import io.stagger.coordinator.core.membership.WorkerDepartures;
+import io.stagger.coordinator.core.membership.WorkerDowntimes;
 import io.stagger.coordinator.core.membership.WorkerExpiry;
 import io.stagger.coordinator.core.membership.WorkerListSender;
 import io.stagger.coordinator.core.membership.WorkerSessions;
@@ -41,8 +42,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Connects the leader's components for one term. They keep only state that heartbeats rebuild, and
- * they reconcile it with the replicated state after every change and on every tick.
+ * Connects the leader's components for one term. They keep only state that heartbeats or the
+ * recorded timers rebuild, and they reconcile it with the replicated state after every change and
+ * on every tick.
  */
 public final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
@@ -50,7 +52,9 @@ public final class Leader {
   private final Term term;
   private final WorkerSessions sessions;
   private final WorkerDepartures departures;
+  private final WorkerDowntimes downtimes;
   private final WorkerExpiry expiry;
+  private final TimerRecorder timers;
   private final DegradedWorkerPolicy degradedWorkers;
   private final AddressProbe addressProbe;
   private final CutDetector cuts;
@@ -79,7 +83,8 @@ public final class Leader {
     this.term = term;
     sessions = new WorkerSessions(term, settings.failureTimeout());
     departures = new WorkerDepartures(term, sessions);
-    expiry = new WorkerExpiry(term, sessions);
+    downtimes = new WorkerDowntimes(term, sessions);
+    expiry = new WorkerExpiry(term, downtimes);
     degradedWorkers = new DegradedWorkerPolicy(term);
     addressProbe = new AddressProbe(term, sessions, () -> stopped);
     cuts = new CutDetector(term, sessions, random);
@@ -93,8 +98,7 @@ public final class Leader {
     admission = new Admission(term, sessions);
     repair = new RepairScheduler(term, sessions, departures, random, settings.copyCount());
     surplusCopies = new SurplusCopyPolicy(term, sessions, repair);
-    var deferredFailures =
-        new DeferredFailures(term.getState().getWorkers(), sessions, term.getLoop()::nanoTime);
+    var deferredFailures = new DeferredFailures(term, sessions, downtimes);
     var aborter = new JobAborter(term, sessions, monitor, deferredFailures);
     rollbacks = new RollbackDetector(term, sessions, () -> stopped);
     var confirmer = new ResultConfirmer(term, sessions, monitor, aborter, repair);
@@ -110,10 +114,11 @@ public final class Leader {
             cuts,
             repair,
             settings.maxRunningJobs());
+    timers = new TimerRecorder(term, downtimes, scheduler);
     commits = new CommitQueue(term, sessions, admission, monitor, aborter);
     leases = new LeaseTracker(term, sessions, blockClient, random);
     replacements = new ReplacementTransfers(term, sessions, blockClient, random);
-    views = new ViewBuilder(term.getState(), sessions, monitor, departures);
+    views = new ViewBuilder(term.getState(), sessions, monitor, scheduler, departures);
   }
 
   void start() {
@@ -319,7 +324,9 @@ public final class Leader {
       sessions.onTick();
       degradedWorkers.onTick();
       departures.onTick();
+      downtimes.onTick();
       expiry.onTick();
+      timers.onTick();
       cuts.onTick();
       monitor.onTick();
       long requiredFreeBytes = scheduler.computeRequiredFreeBytes();

@@ -3,6 +3,7 @@ package io.stagger.coordinator.core;
 import io.stagger.coordinator.core.membership.WorkerDepartures;
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.core.scheduling.JobMonitor;
+import io.stagger.coordinator.core.scheduling.JobScheduler;
 import io.stagger.coordinator.history.JobActivity;
 import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.ClusterState;
@@ -14,6 +15,7 @@ import io.stagger.coordinator.proto.ClusterView;
 import io.stagger.coordinator.proto.DatasetRecord;
 import io.stagger.coordinator.proto.DatasetView;
 import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
 import io.stagger.coordinator.proto.StageView;
 import io.stagger.coordinator.proto.WorkerRecord;
@@ -32,34 +34,44 @@ final class ViewBuilder {
   private final ClusterState state;
   private final WorkerSessions sessions;
   private final JobMonitor monitor;
+  private final JobScheduler scheduler;
   private final WorkerDepartures departures;
 
   ViewBuilder(
       ClusterState state,
       WorkerSessions sessions,
       JobMonitor monitor,
+      JobScheduler scheduler,
       WorkerDepartures departures) {
     this.state = state;
     this.sessions = sessions;
     this.monitor = monitor;
+    this.scheduler = scheduler;
     this.departures = departures;
   }
 
   List<JobView> listJobs() {
+    List<String> runningJobIds = scheduler.listRunningJobIds();
     return state.getJobs().listJobs().stream()
         .filter(job -> !JobTable.isAuxiliary(job))
-        .map(job -> describeJob(job.getId()))
+        .map(job -> describeJob(job, runningJobIds))
         .toList();
   }
 
   JobView describeJob(String jobId) {
-    JobRecord job = state.getJobs().getJob(jobId);
+    return describeJob(state.getJobs().getJob(jobId), scheduler.listRunningJobIds());
+  }
+
+  private JobView describeJob(JobRecord job, List<String> runningJobIds) {
+    String jobId = job.getId();
+    boolean isQueued =
+        JobTable.isActive(job) && !JobTable.isAuxiliary(job) && !runningJobIds.contains(jobId);
     JobActivity activity = JobTable.isActive(job) ? monitor.getActivity(jobId) : null;
     JobView.Builder view =
         JobView.newBuilder()
             .setId(jobId)
             .setSpec(job.getSpec())
-            .setState(job.getState())
+            .setState(isQueued ? JobState.JOB_STATE_QUEUED : job.getState())
             .setAccepted(job.getAccepted())
             .setSubmitMillis(job.getSubmitMillis())
             .setEndMillis(job.getEndMillis())

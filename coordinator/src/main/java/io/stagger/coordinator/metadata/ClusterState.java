@@ -7,6 +7,7 @@ import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.LeaseRecord;
 import io.stagger.coordinator.proto.ScopeRange;
 import io.stagger.coordinator.proto.Snapshot;
+import io.stagger.coordinator.proto.TimerRecord;
 import io.stagger.transport.proto.BlockId;
 import io.stagger.transport.proto.HistoryPosition;
 import io.stagger.transport.proto.StageKind;
@@ -37,6 +38,7 @@ public final class ClusterState {
   private final Map<Long, LeaseRecord> leases = new TreeMap<>();
   private final OutputTable outputs = new OutputTable(this, blocks);
   private final ScopeAllocator scopes = new ScopeAllocator();
+  private TimerRecord timers = TimerRecord.getDefaultInstance();
   private long entryMillis;
   private int metadataVersion;
 
@@ -50,6 +52,7 @@ public final class ClusterState {
     snapshot.getRemovedWorkersList().forEach(state.workers::addTombstone);
     snapshot.getRemovalMillisByPathMap().forEach(state.workers::recordRemovedPath);
     snapshot.getCutsList().forEach(state.cuts::addCut);
+    state.timers = snapshot.getTimers();
     snapshot.getJobsList().forEach(job -> state.jobs.putJob(job.toBuilder()));
     snapshot.getDatasetsList().forEach(state::putDataset);
     snapshot.getLeasesList().forEach(state::putLease);
@@ -76,6 +79,7 @@ public final class ClusterState {
         .addAllRemovedWorkers(workers.listTombstones())
         .putAllRemovalMillisByPath(workers.getRemovalMillisByPath())
         .addAllCuts(cuts.listCuts())
+        .setTimers(timers)
         .addAllJobs(jobs.listJobs())
         .addAllDatasets(datasets.values())
         .addAllLeases(leases.values())
@@ -104,6 +108,14 @@ public final class ClusterState {
 
   public CutTable getCuts() {
     return cuts;
+  }
+
+  public TimerRecord getTimers() {
+    return timers;
+  }
+
+  void setTimers(TimerRecord timers) {
+    this.timers = timers;
   }
 
   public RestoreState getRestore() {

@@ -49,6 +49,7 @@ public final class EntryApplier {
         case SET_EXCLUSION -> workers.setExclusion(entry.getSetExclusion());
         case REMOVE_MEMBERS -> attempts.removeMembers(entry.getRemoveMembers());
         case UPDATE_CUTS -> state.getCuts().applyUpdate(entry.getUpdateCuts());
+        case RECORD_TIMERS -> state.setTimers(entry.getRecordTimers());
         case DRAIN_WORKER -> workers.drainWorker(entry.getDrainWorker());
         case RECORD_NOTICES ->
             workers.recordNotices(entry.getRecordNotices().getIncarnationsList());

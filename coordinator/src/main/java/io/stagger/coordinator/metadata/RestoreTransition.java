@@ -5,6 +5,7 @@ import io.stagger.coordinator.proto.EndJob;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.RecordRestore;
+import io.stagger.coordinator.proto.TimerRecord;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
 
@@ -47,6 +48,8 @@ final class RestoreTransition {
     if (state.getMetadataVersion() >= 2) {
       RecomputeTransitions.recordPossibleReads(state);
     }
+    // A worker that was down at the backup may have returned since.
+    state.setTimers(TimerRecord.getDefaultInstance());
     workers.markAllUnreported();
   }
 

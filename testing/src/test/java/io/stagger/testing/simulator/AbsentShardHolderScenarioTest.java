@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine with files of the input is down, and may return. */
 class AbsentShardHolderScenarioTest extends LostMachineScenario {
@@ -127,9 +126,6 @@ class AbsentShardHolderScenarioTest extends LostMachineScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new leader counts each host's downtime from its own election.",
-      withExceptions = AssertionError.class)
   void anElectionDoesNotExtendTheWaitForAnAbsentHost() {
     String location = shards.getPath().resolve("edges").toString();
     killMachine();
@@ -145,7 +141,6 @@ class AbsentShardHolderScenarioTest extends LostMachineScenario {
   }
 
   @Test
-  @ExpectedToFail("A job that waits for absent workers counts among the running jobs.")
   void jobsThatWaitForAnAbsentHostDelayNoOtherJob() throws IOException {
     Path input = Files.copy(getEdgeFile(), shards.mountHost("host-3").resolve("edges"));
     killMachine();

@@ -6,7 +6,6 @@ import io.stagger.coordinator.proto.JobState;
 import io.stagger.transport.proto.FailureKind;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deadlines while the coordinators' wall clocks are wrong. */
 class DeadlineScenarioTest extends CoordinatorScenario {
@@ -47,7 +46,6 @@ class DeadlineScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("To a new leader, a step of most hosts' clocks equals an outage of that length.")
   void anElectionAfterAForwardStepOfAllClocksDoesNotEndAJob() {
     String jobId = submitBeforeClockStep(Duration.ofHours(2), Duration.ofHours(3));
     cluster.listWorkers().forEach(node -> node.getProcess().setClockOffset(Duration.ofHours(3)));
@@ -78,7 +76,6 @@ class DeadlineScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("A new leader restarts the job's age until most of the job's hosts answer.")
   void anElectionWhileMostHostsAreDownDoesNotExtendADeadline() {
     assertTimelyExpiryWithoutWorkers(() -> {
       var leader = cluster.findLeader();

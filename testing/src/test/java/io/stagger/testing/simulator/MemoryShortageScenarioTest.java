@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An accepted job waits for memory, and uses the memory that arrives. */
 class MemoryShortageScenarioTest extends ShortageScenario {
@@ -98,7 +97,6 @@ class MemoryShortageScenarioTest extends ShortageScenario {
   }
 
   @Test
-  @ExpectedToFail("A suspended job lets a later one start, but keeps the state RUNNING.")
   void atMostFourJobsAreListedAsRunningWhileSomeAreSuspended() {
     startWithoutLastWorkers(4, 2);
     importDataset(workload.createSpec());

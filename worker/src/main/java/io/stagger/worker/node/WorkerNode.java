@@ -186,6 +186,7 @@ public final class WorkerNode {
             .setProbe(directive.getProbe())
             .setSeenPosition(history.getPosition())
             .setSendMillis(environment.loop().currentTimeMillis())
+            .setMonotonicMillis(Duration.ofNanos(environment.loop().nanoTime()).toMillis())
             .setOutputVersion(outputVersion)
             .setIsStopping(onStopPermit != null)
             .setFreeDiskBytes(environment.store().getFreeBytes())

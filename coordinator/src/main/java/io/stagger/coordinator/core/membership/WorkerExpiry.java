@@ -8,65 +8,42 @@ import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.IncarnationList;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.WorkerRecord;
-import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Removes the records of ephemeral workers that stay down. Downtime counts only while enough other
- * workers answer, so a stopped cluster or an isolated leader expires nobody.
+ * Removes the records of ephemeral workers that stay down. The last holder of a block does not
+ * expire while an unfinished job pins that block.
  */
 public final class WorkerExpiry {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
-
-  /**
-   * For the holder of a block that no live worker has, since its expiry fails the reads of that
-   * block. It does not expire at all while an unfinished job pins the block.
-   */
-  private static final Duration LAST_COPY_TIMEOUT = Duration.ofMinutes(15);
 
   private final Term term;
   private final ClusterState state;
-  private final WorkerSessions sessions;
-  private Map<Long, Duration> downtimesByIncarnation = Map.of();
+  private final WorkerDowntimes downtimes;
   private long tickCount;
 
-  public WorkerExpiry(Term term, WorkerSessions sessions) {
+  public WorkerExpiry(Term term, WorkerDowntimes downtimes) {
     this.term = term;
-    this.sessions = sessions;
+    this.downtimes = downtimes;
     state = term.getState();
   }
 
   public void onTick() {
-    if (++tickCount % CHECK_INTERVAL.dividedBy(Term.TICK_INTERVAL) != 0) {
+    if (++tickCount % CHECK_INTERVAL.dividedBy(Term.TICK_INTERVAL) != 0
+        || !downtimes.isCounting()) {
       return;
     }
-    Map<Long, Duration> previousDowntimes = downtimesByIncarnation;
-    downtimesByIncarnation = new HashMap<>();
-    boolean isCounting =
-        WorkerTable.countFailureDomains(sessions.listResponsive())
-            >= BlockClient.DURABLE_COPY_COUNT;
-    List<WorkerInfo> expired = new ArrayList<>();
-    for (WorkerRecord worker : state.getWorkers().listWorkers()) {
-      if (WorkerTable.isExpirable(worker)) {
-        long incarnation = worker.getInfo().getIncarnation();
-        Duration downtime =
-            previousDowntimes
-                .getOrDefault(incarnation, Duration.ZERO)
-                .plus(isCounting ? CHECK_INTERVAL : Duration.ZERO);
-        downtimesByIncarnation.put(incarnation, downtime);
-        if (isCounting && hasExpired(worker.getInfo().getNodeId(), downtime)) {
-          expired.add(worker.getInfo());
-        }
-      }
-    }
+    List<WorkerInfo> expired =
+        state.getWorkers().listWorkers().stream()
+            .filter(WorkerTable::isExpirable)
+            .map(WorkerRecord::getInfo)
+            .filter(this::hasExpired)
+            .collect(Collectors.toCollection(ArrayList::new));
     if (expired.stream()
         .map(WorkerInfo::getNodeId)
         .anyMatch(state.getBlocks()::hasUnavailableCopy)) {
@@ -97,8 +74,9 @@ public final class WorkerExpiry {
         .collect(Collectors.toSet());
   }
 
-  private boolean hasExpired(String nodeId, Duration downtime) {
-    return downtime.compareTo(LAST_COPY_TIMEOUT) > 0
-        || (downtime.compareTo(TIMEOUT) > 0 && !state.getBlocks().hasUnavailableCopy(nodeId));
+  private boolean hasExpired(WorkerInfo worker) {
+    return downtimes.hasReached(worker, WorkerDowntimes.LAST_COPY_TIMEOUT)
+        || (downtimes.hasReached(worker, WorkerDowntimes.RETURN_TIMEOUT)
+            && !state.getBlocks().hasUnavailableCopy(worker.getNodeId()));
   }
 }

@@ -2,6 +2,7 @@ package io.stagger.coordinator.core.membership;
 
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.WorkerTable;
+import io.stagger.coordinator.proto.ClockSample;
 import io.stagger.coordinator.proto.IncarnationList;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.RecordMounts;
@@ -15,7 +16,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,6 @@ public final class WorkerSessions {
   private final Map<Long, WorkerInfo> registeringWorkers = new HashMap<>();
   private final Set<Long> deferredIncarnations = new HashSet<>();
   private final Set<WorkerInfo> exitedWorkers = new LinkedHashSet<>();
-  private final Map<String, Long> downTicksByNodeId = new HashMap<>();
   private long tickCount;
   private long settleStartTick;
   private long lastRegistrationTick;
@@ -131,20 +130,26 @@ public final class WorkerSessions {
     return getSession(incarnation).heartbeat;
   }
 
-  /** Returns a lower bound of the present wall time of each host that has sent a heartbeat. */
-  public Map<String, Long> estimateHostClocks() {
-    Map<String, Long> millisByHost = new LinkedHashMap<>();
+  /** Returns lower bounds of the present times of at most {@code maxHostCount} hosts. */
+  public ClockSample sampleClocks(int maxHostCount) {
+    ClockSample.Builder clocks =
+        ClockSample.newBuilder().setLeaderMillis(term.getLoop().currentTimeMillis());
     long nowNanos = term.getLoop().nanoTime();
-    for (WorkerRecord worker : workers.listWorkers()) {
-      Session session = sessions.get(worker.getInfo().getIncarnation());
-      if (session != null && session.heartbeat.getSendMillis() > 0) {
-        millisByHost.putIfAbsent(
-            worker.getInfo().getHost(),
-            session.heartbeat.getSendMillis()
-                + TimeUnit.NANOSECONDS.toMillis(nowNanos - session.receiveNanos));
+    for (WorkerRecord record : workers.listWorkers()) {
+      WorkerInfo worker = record.getInfo();
+      Session session = sessions.get(worker.getIncarnation());
+      if (session != null
+          && session.heartbeat.getSendMillis() > 0
+          && (clocks.getMillisByHostCount() < maxHostCount
+              || clocks.containsMillisByHost(worker.getHost()))) {
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - session.receiveNanos);
+        clocks
+            .putMillisByHost(worker.getHost(), session.heartbeat.getSendMillis() + elapsedMillis)
+            .putMonotonicMillisByIncarnation(
+                worker.getIncarnation(), session.heartbeat.getMonotonicMillis() + elapsedMillis);
       }
     }
-    return millisByHost;
+    return clocks.build();
   }
 
   public void registerWorker(Registration registration, Consumer<List<WorkerInfo>> onRegistered) {
@@ -223,12 +228,6 @@ public final class WorkerSessions {
   public boolean isLate(WorkerInfo worker, Duration silence) {
     return isSilent(
         worker, silence.toMillis() / Term.TICK_INTERVAL.toMillis() * getTimeoutFactor());
-  }
-
-  /** Returns the time since {@code worker} was declared down, or else since this term began. */
-  public Duration getDowntime(WorkerInfo worker) {
-    return Term.TICK_INTERVAL.multipliedBy(
-        tickCount - downTicksByNodeId.getOrDefault(worker.getNodeId(), 0L));
   }
 
   public List<WorkerInfo> listResponsive() {
@@ -317,10 +316,7 @@ public final class WorkerSessions {
 
   void markDown(List<WorkerInfo> failed, String reason) {
     IncarnationList.Builder incarnations = IncarnationList.newBuilder();
-    for (WorkerInfo worker : failed) {
-      incarnations.addIncarnations(worker.getIncarnation());
-      downTicksByNodeId.put(worker.getNodeId(), tickCount);
-    }
+    failed.forEach(worker -> incarnations.addIncarnations(worker.getIncarnation()));
     term.proposeDecision(
         "declaring %s down: %s"
             .formatted(failed.stream().map(WorkerInfo::getNodeId).toList(), reason),

@@ -1,11 +1,17 @@
 package io.stagger.coordinator.core.scheduling;
 
+import static io.stagger.coordinator.core.membership.WorkerDowntimes.RETURN_TIMEOUT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.stagger.coordinator.core.membership.WorkerDowntimes;
 import io.stagger.coordinator.core.membership.WorkerSessions;
+import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.TimerRecord;
 import io.stagger.coordinator.proto.WorkerRecord;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
@@ -24,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * when they return. A new leader learns of such a failure by running the stage.
  */
 public final class DeferredFailures {
-  /** Covers a long pause or a reboot, counted from when the host's last worker went down. */
-  private static final Duration HOST_TIMEOUT = Duration.ofMinutes(2);
-
   /**
    * Without {@code absentHosts}, the job waits only for workers that are not yet down.
    *
@@ -41,12 +44,28 @@ public final class DeferredFailures {
   private final Map<String, Deferred> deferredByJob = new HashMap<>();
   private final Map<String, Long> waitedNanosByJob = new HashMap<>();
   private final Map<String, Set<WorkerInfo>> unreachableWorkersByJob = new HashMap<>();
+  private final WorkerDowntimes downtimes;
   private final LongSupplier nanoClock;
 
-  public DeferredFailures(WorkerTable workers, WorkerSessions sessions, LongSupplier nanoClock) {
-    this.workers = workers;
+  public DeferredFailures(Term term, WorkerSessions sessions, WorkerDowntimes downtimes) {
     this.sessions = sessions;
-    this.nanoClock = nanoClock;
+    this.downtimes = downtimes;
+    workers = term.getState().getWorkers();
+    nanoClock = term.getLoop()::nanoTime;
+    term.getState()
+        .getTimers()
+        .getWaitedMillisByJobMap()
+        .forEach((jobId, millis) -> waitedNanosByJob.put(jobId, MILLISECONDS.toNanos(millis)));
+  }
+
+  /** Only waits within the timeout are recorded, so an endless wait needs no further log entry. */
+  void addToRecord(TimerRecord.Builder timers) {
+    Map<String, Long> nanosByJob = new HashMap<>(waitedNanosByJob);
+    deferredByJob.forEach(
+        (jobId, deferred) -> nanosByJob.put(jobId, nanoClock.getAsLong() - deferred.startNanos()));
+    nanosByJob.forEach((jobId, nanos) ->
+        timers.putWaitedMillisByJob(
+            jobId, Math.min(NANOSECONDS.toMillis(nanos), RETURN_TIMEOUT.toMillis())));
   }
 
   /** Returns false if {@code failure} of the running attempt of {@code stage} is final. */
@@ -76,7 +95,7 @@ public final class DeferredFailures {
   /**
    * Returns the job's deferred failure if none of its absent hosts is expected to return. Under
    * continuous preemption some host has always just gone down, so the waits of a job that is not
-   * accepted share one {@link #HOST_TIMEOUT}.
+   * accepted share one {@link WorkerDowntimes#RETURN_TIMEOUT}.
    */
   @Nullable Failure findExpiredFailure(JobRecord job) {
     Deferred deferred = deferredByJob.get(job.getId());
@@ -123,6 +142,11 @@ public final class DeferredFailures {
     return unreachableWorkersByJob.getOrDefault(jobId, Set.of());
   }
 
+  boolean awaitsAbsentHosts(String jobId) {
+    Deferred deferred = deferredByJob.get(jobId);
+    return deferred != null && !deferred.absentHosts().isEmpty() && lacksWorkers(jobId, deferred);
+  }
+
   boolean hasFailure(String jobId) {
     return deferredByJob.containsKey(jobId);
   }
@@ -162,12 +186,12 @@ public final class DeferredFailures {
 
   private boolean mayReturn(String jobId, WorkerRecord worker, Duration waited) {
     if (getUnreachableWorkers(jobId).contains(worker.getInfo())) {
-      return waited.compareTo(HOST_TIMEOUT) < 0;
+      return waited.compareTo(RETURN_TIMEOUT) < 0;
     }
     return !worker.getDraining()
         && (worker.getUp()
-            || (sessions.getDowntime(worker.getInfo()).compareTo(HOST_TIMEOUT) < 0
-                && waited.compareTo(HOST_TIMEOUT) < 0));
+            || (!downtimes.hasReached(worker.getInfo(), RETURN_TIMEOUT)
+                && waited.compareTo(RETURN_TIMEOUT) < 0));
   }
 
   private List<List<WorkerRecord>> listAbsentHosts(Deferred deferred) {

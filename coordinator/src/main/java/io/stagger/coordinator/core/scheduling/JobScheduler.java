@@ -9,12 +9,15 @@ import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.coordinator.metadata.WorkerTable;
 import io.stagger.coordinator.proto.JobRecord;
+import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.TimerRecord;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +70,24 @@ public final class JobScheduler {
     return attempts.computeRequiredFreeBytes();
   }
 
+  public void addToRecord(TimerRecord.Builder timers) {
+    deadlines.addToRecord(timers);
+    deferredFailures.addToRecord(timers);
+  }
+
+  /**
+   * Lists the jobs that clients see as running. A suspended job is among them until another needs
+   * its running slot.
+   */
+  public List<String> listRunningJobIds() {
+    return jobs.listActiveJobs().stream()
+        .filter(job -> job.getState() == JobState.JOB_STATE_RUNNING && !JobTable.isAuxiliary(job))
+        .sorted(Comparator.comparing(admission::isSuspended))
+        .limit(maxRunningJobs)
+        .map(JobRecord::getId)
+        .toList();
+  }
+
   public void handleReports(long incarnation, List<AttemptReport> reports) {
     reports.forEach(report -> attempts.handleReport(incarnation, report));
   }
@@ -75,7 +96,7 @@ public final class JobScheduler {
     List<JobRecord> activeJobs = jobs.listActiveJobs();
     List<String> activeIds = activeJobs.stream().map(JobRecord::getId).toList();
     enoughDomainsNanosByJob.keySet().retainAll(activeIds);
-    deadlines.retainJobs(activeIds);
+    deadlines.updateAges(activeJobs);
     aborter.retainJobs(activeIds);
     deferredFailures.retainJobs(activeJobs);
     confirmer.retainJobs(activeIds);
@@ -88,7 +109,10 @@ public final class JobScheduler {
     int earlierJobCount = 0;
     for (JobRecord job : activeJobs) {
       admission.getOutOfMemoryPolicy().recordRunningAttempts(job);
-      admission.setAwaitsData(job, aborter.getRecomputations().awaitsOtherJob(job));
+      admission.setAwaitsData(
+          job,
+          aborter.getRecomputations().awaitsOtherJob(job)
+              || deferredFailures.awaitsAbsentHosts(job.getId()));
       boolean isQueued = !JobTable.isAuxiliary(job) && !admission.isSuspended(job);
       if (job.getResultMayExceedDisk()
           && !admission.mayResultExceedDisk(job.getSpec(), job.getSource())) {
@@ -119,7 +143,11 @@ public final class JobScheduler {
               "the job did not finish within its deadline of "
                   + job.getSpec().getDeadlineMillis() / 1000.0
                   + " s");
-      case CONFIRMING -> confirmer.confirmResult(job);
+      case CONFIRMING -> {
+        if (!deadlines.isAgeUncertain(job)) {
+          confirmer.confirmResult(job);
+        }
+      }
       case AWAITING_DOMAINS -> {
         String shortage = FailureDomainProbe.describeDomainShortage(domainCount);
         monitor.setWaitReason(job.getId(), shortage);
