@@ -46,7 +46,7 @@ With `--max-bad-rows 5`, the variant with a title did: the title was the header,
 
 ## What has no fix
 
-- A Delta table that was converted from files without a UUID gives the responses of plain Parquet, if its log is hidden.
+- A converted Delta table gives the responses of plain Parquet if its log is hidden. [Most such inputs](bugs/s3-hidden-table-log.md) are now refused.
 - With `--header true`, `# parent child / # note / 0<TAB>1` loses the edge, and `# my graph / 0,1` keeps the header as one. Each has the bytes of the other's valid file. `--header false` and `--column-names` are unambiguous.
 - [File formats](../docs/formats.md#files-with-two-meanings) has the nine documented rules, which `AmbiguousInputTest`, `DamagedFileTest` and `InputRowsTest` now assert.
 

@@ -1,17 +1,18 @@
-# Open: limited S3 credentials can hide a table's log
+# A Delta table that was converted from plain Parquet was read with its deleted rows
 
-- **Found by:** a review (model) of the journal and the documents.
-- **Symptom:** With credentials that are limited to a Delta table's subdirectory without `=`, deleted rows are read.
-- **Test:** `S3ListingTest.refusesAConvertedTableWhoseLogTheCredentialsHide`, expected to fail.
+- **Found by:** a review (model) of the journal and the documents; the files without a suffix by a developer (model).
+- **Symptom:** Deleted rows were read in two cases. The S3 credentials allow only a subdirectory of the table without `=`, and the names have no UUID. Or one partition is read, with any credentials, and the names have no suffix, like Hive's `000000_0`.
+- **Cause:** The checks selected files by Delta Lake's own names, but a conversion keeps the names that the files had.
+- **Fix:** They apply to every Parquet file. The first file without a suffix in each directory is identified by its magic number. Parquet below a denied parent needs `_SUCCESS`, a manifest or `--file-count`, and the error says so.
+- **Cost:** Plain Parquet without `_SUCCESS`, such as that of pandas, needs one of those if the credentials end exactly at the input's directory. A listing reads 4 bytes more for each directory with names without a suffix.
+- **Test:** `S3ListingTest.refusesAConvertedTableWhoseLogTheCredentialsHide` and `FileAccessTest.refusesAPartitionOfAConvertedTableWhoseFilesHaveNoSuffix` failed before. `readsParquetWithoutAUuidBelowADeniedParent` asserted the wrong run's responses, and now reads text.
 
-## Why no request tells
+## What no request tells
 
-| Intention | Listing `table/x7/` | Any request outside it |
+| Intention | Listing `table/a/b/` and `table/a/` | Any request outside `table/a/` |
 |---|---|---|
-| `x7` is a directory of plain Parquet, shared by a prefix policy | `part-0.parquet` | 403 |
-| `x7` is a random prefix of the Delta table `table` | `part-0.parquet` | 403 |
+| `table/a/` is a team's prefix, and `b` is plain Parquet | `part-0.parquet`, and no log | 403 |
+| `table` is a converted table with two levels of directories without `=` | The same | 403 |
 
-Delta's data files are ordinary Parquet, and converting a directory to a table does not rewrite them, so their bytes can be equal too. Refusing after any denial would refuse the first,
-which is how buckets are commonly shared. [table-detection.md](../table-detection.md) lists the other rejected rules.
-
-**Later.** [The text rules are frozen](../frozen-text-rules.md) has the present rule and tests.
+The same holds one level higher if the directory has kept its own `_SUCCESS`. A conversion rewrites no file, so the bytes are equal too.
+Refusing these would refuse all Parquet under every prefix policy, since each denies some ancestor. [table-detection.md](../table-detection.md) lists the other rejected rules.

@@ -3,7 +3,10 @@ package io.stagger.formats.location;
 import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.parquet.ParquetFooter;
+import io.stagger.formats.parquet.ParquetFormat;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -40,6 +43,14 @@ final class TableFooter {
             && HUDI_FILE_NAME.matcher(file.name()).matches()
         ? Optional.of("Hudi")
         : Optional.empty();
+  }
+
+  static boolean startsLikeParquet(InputFile file) throws IOException {
+    ByteBuffer head = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    try (ByteSource source = file.opener().open()) {
+      source.read(0, head);
+    }
+    return head.getInt(0) == ParquetFormat.MAGIC;
   }
 
   /** Returns the root and then the fields; nothing if the file does not end like Parquet. */

@@ -9,12 +9,15 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Pattern;
 
 /**
@@ -28,18 +31,11 @@ final class TransactionLogs {
   private static final NameFilter ICEBERG_METADATA =
       new NameFilter("*.metadata.json{,.gz}", _ -> {});
 
-  /**
-   * Spark Structured Streaming also writes text, and Trino uses no suffix. Both put a UUID in each
-   * name.
-   */
-  private static final Pattern DATA_FILE_NAME =
-      Pattern.compile(".*(\\.parquet|\\p{XDigit}{8}-\\p{XDigit}{4}[^/]*)");
+  /** Spark Structured Streaming also writes text, with a UUID in each name. */
+  private static final Pattern NAME_WITH_UUID =
+      Pattern.compile(".*\\p{XDigit}{8}-\\p{XDigit}{4}[^/]*");
 
-  /**
-   * Delta Lake's names. With random prefixes, they lie one level below the log, in no partition.
-   */
-  private static final Pattern PARQUET_NAME_WITH_UUID =
-      Pattern.compile(".*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*\\.parquet");
+  private static final Pattern NAME_WITHOUT_SUFFIX = Pattern.compile(".*/[^/.]*");
 
   /** Hadoop's writers add it to a plain directory, and Delta Lake does not. */
   private static final String SUCCESS_NAME = "_SUCCESS";
@@ -67,14 +63,14 @@ final class TransactionLogs {
    */
   static Optional<String> checkFiles(FileStore store, String location, List<InputFile> files)
       throws IOException {
+    Set<String> parquetNames = findParquetNames(files);
     Set<String> sampledDirectories = new HashSet<>();
     Set<String> ancestors = new LinkedHashSet<>();
     Set<String> probableRoots = new HashSet<>();
     List<InputFile> samples = new ArrayList<>();
     for (InputFile file : files) {
-      if (DATA_FILE_NAME.matcher(file.name()).matches()
-          && sampledDirectories.add(
-              PARTITIONS_AND_FILE_NAME.matcher(file.name()).replaceFirst(""))) {
+      if ((parquetNames.contains(file.name()) || NAME_WITH_UUID.matcher(file.name()).matches())
+          && sampledDirectories.add(removePartitions(file.name()))) {
         List<String> directories = store.listAncestors(file.name());
         ancestors.addAll(directories);
         directories.stream()
@@ -99,18 +95,40 @@ final class TransactionLogs {
     StoreRequest.sendConcurrently(samples, TransactionLogs::checkFooter);
     return deniedDirectories.isEmpty()
         ? Optional.empty()
-        : findPossibleTable(store, files, deniedDirectories);
+        : findPossibleTable(store, parquetNames, deniedDirectories);
   }
 
+  /** Hive and Trino write no suffix, so the first such file of each directory is read. */
+  private static Set<String> findParquetNames(List<InputFile> files) throws IOException {
+    Set<String> names = new ConcurrentSkipListSet<>();
+    Map<String, InputFile> samplesByDirectory = new HashMap<>();
+    for (InputFile file : files) {
+      if (file.name().endsWith(".parquet")) {
+        names.add(file.name());
+      } else if (file.size() > 0 && NAME_WITHOUT_SUFFIX.matcher(file.name()).matches()) {
+        samplesByDirectory.putIfAbsent(removePartitions(file.name()), file);
+      }
+    }
+    StoreRequest.sendConcurrently(
+        List.copyOf(samplesByDirectory.values()),
+        file -> {
+          if (TableFooter.startsLikeParquet(file)) {
+            names.add(file.name());
+          }
+        });
+    return names;
+  }
+
+  /** Returns the nearest directory of {@code fileName} that is no partition. */
+  private static String removePartitions(String fileName) {
+    return PARTITIONS_AND_FILE_NAME.matcher(fileName).replaceFirst("");
+  }
+
+  /** With random prefixes, Delta Lake's files lie one level below the log, in no partition. */
   private static Optional<String> findPossibleTable(
-      FileStore store, List<InputFile> files, Set<String> deniedDirectories) throws IOException {
+      FileStore store, Set<String> parquetNames, Set<String> deniedDirectories) throws IOException {
     List<String> directories =
-        files.stream()
-            .map(InputFile::name)
-            .filter(PARQUET_NAME_WITH_UUID.asMatchPredicate())
-            .map(name -> PARTITIONS_AND_FILE_NAME.matcher(name).replaceFirst(""))
-            .distinct()
-            .toList();
+        parquetNames.stream().map(TransactionLogs::removePartitions).distinct().toList();
     for (String directory : directories) {
       String parent = directory.replaceFirst("/[^/]*$", "");
       if (deniedDirectories.contains(parent) && !store.isVisible(directory + "/" + SUCCESS_NAME)) {

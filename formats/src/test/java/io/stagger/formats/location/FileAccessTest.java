@@ -209,6 +209,18 @@ class FileAccessTest {
     assertThat(listNames("table/data/day=1/a.parquet")).hasSize(1);
   }
 
+  /** Hive names its Parquet files so, and a conversion to Delta Lake keeps them. */
+  @Test
+  void refusesAPartitionOfAConvertedTableWhoseFilesHaveNoSuffix() throws IOException {
+    Files.createDirectories(root.resolve("table/_delta_log"));
+    Path file = Files.createDirectories(root.resolve("table/day=1")).resolve("000000_0");
+    Files.writeString(file, "1\t2\n");
+    assertThat(listNames("table/day=1")).hasSize(1);
+
+    Files.writeString(file, "PAR1 rows");
+    assertThatThrownBy(() -> listNames("table/day=1")).hasMessageContaining("transaction log");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

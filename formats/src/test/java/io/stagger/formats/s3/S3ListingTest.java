@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.services.s3.S3Client;
 
 class S3ListingTest {
@@ -175,7 +174,6 @@ class S3ListingTest {
   }
 
   @Test
-  @ExpectedToFail("Every response equals that for plain Parquet below a denied parent.")
   void refusesAConvertedTableWhoseLogTheCredentialsHide() {
     server.putObject("table/_delta_log/0.json", "{}");
     putObjectBelowDeniedParent("part-0.parquet");
@@ -195,10 +193,10 @@ class S3ListingTest {
     assertThat(files.listFiles("s3://bucket/table/x7")).hasSize(1);
   }
 
-  /** A converted table with such names gives the same responses. */
-  @Test
-  void readsParquetWithoutAUuidBelowADeniedParent() throws IOException {
-    putObjectBelowDeniedParent("part-0.parquet");
+  @ParameterizedTest
+  @ValueSource(strings = {"part-0", "part-0.csv"})
+  void readsTextBelowADeniedParent(String name) throws IOException {
+    putObjectBelowDeniedParent(name);
 
     assertThat(readInput("table/x7")).containsExactly("rows");
   }
