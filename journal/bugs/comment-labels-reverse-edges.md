@@ -14,7 +14,7 @@ Each test failed before. The list of words is no invariant: other prose with equ
 
 **Cost.** The last three need `--columns`.
 
-## Open: prose above a header refuses a valid file
+## Prose above a header refused a valid file
 
 Since 8db32d26, `# src -> dst` above `# src dst weight` counts as a second header with `--columns src,dst`. Comparing only the relative order was rejected by reading: with the prose last, `dst` would select the weight without an error.
-`readsACommentedHeaderBelowProseWithItsNames` is expected to fail.
+A [later rule](valid-text-and-json-refused.md) ignores such a comment.

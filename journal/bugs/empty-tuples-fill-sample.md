@@ -8,6 +8,6 @@
 
 **Fix.** In a file that starts with a tuple, the sample omits empty ones, unless it has nothing else.
 
-**Cost.** The sample reads up to 128 KiB of empty tuples. A shard that starts with more is refused as before.
+**Cost.** The sample reads up to 128 KiB of empty tuples. Before the first tuple it [now has no limit](valid-text-and-json-refused.md).
 
 **Test.** The four cases of `DroppedRowTest.readsAShardWithOneTupleAmongEmptyOnes` failed before.

@@ -16,7 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Files with two meanings. Where one is ordinary, the reader applies the rule of docs/formats.md,
@@ -185,13 +184,37 @@ class AmbiguousInputTest {
         .hasMessageContaining("different orders");
   }
 
-  @Test
-  @ExpectedToFail("Prose with one word for each column looks like a second header.")
-  void readsACommentedHeaderBelowProseWithItsNames() {
-    InputFile file = createFile("# src -> dst\n# src dst weight\n5\t6\t1\n6\t7\t1\n");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# src -> dst\n# src dst weight",
+        "# src dst weight\n# src => dst",
+        "# dst <- src\n# src dst weight"
+      })
+  void readsACommentedHeaderBesideProseWithItsNames(String comments) {
+    InputFile file = createFile(comments + "\n5\t6\t1\n6\t7\t1\n");
 
     assertThat(readEdges(file, RowShape.EDGE, Map.of("columns", "src,dst"), 100))
         .containsExactly("5|6", "6|7");
+  }
+
+  @Test
+  void readsACommentedHeaderOfRowsWithArrows() {
+    InputFile file = createFile("# my links\n# dst <- src\n5 <- 6\n6 <- 7\n");
+
+    assertThat(readEdges(file, RowShape.EDGE, Map.of("columns", "src,dst"), 100))
+        .containsExactly("6|5", "7|6");
+  }
+
+  @Test
+  void readsAOneColumnCsvThatQuotesOnlyAnIdWithAComma() {
+    byte[] text = "id\nRome\n\"Paris, Texas\"\nOslo\n".getBytes(UTF_8);
+
+    assertThat(readEdges(createFile("a.csv", text), RowShape.VERTEX, WITH_HEADER, 100))
+        .containsExactly("Rome", "Paris, Texas", "Oslo");
+    assertThatThrownBy(
+            () -> readEdges(createFile("a.txt", text), RowShape.VERTEX, WITH_HEADER, 100))
+        .hasMessageContaining("--quotes");
   }
 
   /** An error that names the ambiguity is as right as the intended meaning. */

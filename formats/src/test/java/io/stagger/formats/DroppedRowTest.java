@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows that resemble a blank line or a comment. */
 class DroppedRowTest {
@@ -388,7 +387,6 @@ class DroppedRowTest {
   }
 
   @Test
-  @ExpectedToFail("the sample ends after 128 KiB")
   void readsATupleAfterMoreEmptyOnesThanTheSampleHolds() {
     InputFile first = createShard("a", "(5, 6)\n(6, 7)\n");
     InputFile second = createShard("b", "()\n".repeat(50_000) + "(7, 8)\n");

@@ -244,6 +244,14 @@ class SyntaxInIdsTest {
     assertThatThrownBy(() -> readEdges("input", text, Map.of())).hasMessageContaining("LGL");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"@\t5", "@,5", "v@,5", "@;5"})
+  void sectionsOfEdgesWithoutSpacesAreNoLgl(String row) {
+    String text = "# part1\n" + repeatRow(row) + "# part2\n" + repeatRow(row);
+
+    assertThat(readEdges("input", text, Map.of())).hasSize(40);
+  }
+
   @Test
   void theWeightOfAnAddressIsNoPartOfItsId() {
     String text = repeatRow("10.0.0.@ 10.0.0.2:5 10.0.0.3:1");

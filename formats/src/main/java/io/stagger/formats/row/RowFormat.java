@@ -24,19 +24,20 @@ public abstract class RowFormat implements EdgeFormat, PointFormat {
 
   @Override
   public FileHead readEdgeHead(OpenSplit file, RowShape shape, ReadOptions options) {
-    RowSource source = openRows(file);
+    RowSource source = openEdgeSource(file, shape, options);
     return TargetList.resolveTargetKind(
         source.getHead(), shape, options, column -> RowIdColumn.readSample(source, column));
   }
 
   @Override
   public FileHead readPointHead(OpenSplit file, ReadOptions options) {
-    return openPointRows(file).getHead();
+    return openPointSource(file, options).getHead();
   }
 
   @Override
   public long[] measureColumns(OpenSplit file, @Nullable RowShape shape, ReadOptions options) {
     RowSource source = openRows(file);
+    source.addOmittedColumns(options, shape == null ? 1 : shape.getIdCount());
     return IntStream.range(0, source.getHead().columns().size())
         .mapToLong(column ->
             source.sampleColumn(column).stream()
@@ -49,11 +50,23 @@ public abstract class RowFormat implements EdgeFormat, PointFormat {
   @Override
   public EdgeReader createEdgeReader(
       OpenSplit split, RowShape shape, IdType idType, ReadOptions options) {
-    return new RowEdgeReader(split, openRows(split), shape, idType, options);
+    return new RowEdgeReader(split, openEdgeSource(split, shape, options), shape, idType, options);
   }
 
   @Override
   public RowDecoder createRowDecoder(OpenSplit split, IdType idType, ReadOptions options) {
-    return new RowPointDecoder(split, openPointRows(split), idType, options);
+    return new RowPointDecoder(split, openPointSource(split, options), idType, options);
+  }
+
+  private RowSource openEdgeSource(OpenSplit split, RowShape shape, ReadOptions options) {
+    RowSource source = openRows(split);
+    source.addOmittedColumns(options, shape.getIdCount());
+    return source;
+  }
+
+  private RowSource openPointSource(OpenSplit split, ReadOptions options) {
+    RowSource source = openPointRows(split);
+    source.addOmittedColumns(options, 1);
+    return source;
   }
 }

@@ -23,6 +23,14 @@ public interface RowSource {
   /** Returns the description of the file, which is the same for all of its splits. */
   FileHead getHead();
 
+  /**
+   * Adds the columns that {@code options} need and the first rows omit, in a format that may omit a
+   * null. Call it first.
+   *
+   * @param minCount the number of columns that a row needs
+   */
+  default void addOmittedColumns(ReadOptions options, int minCount) {}
+
   /** Returns the values of {@code column} in the first rows of the file. */
   List<@Nullable Object> sampleColumn(int column);
 

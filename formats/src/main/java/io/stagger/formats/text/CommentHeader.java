@@ -37,6 +37,8 @@ final class CommentHeader {
 
   private static final Pattern PROSE_WORD = Pattern.compile("(?i)\\b(then|(asc|desc)ending)\\b");
 
+  private static final Pattern ARROW = Pattern.compile("\\s(<?[-=]+>|<[-=]+|--|\\p{InArrows})\\s");
+
   /** The only labels that are known to declare the columns, such as "Columns:" or "Each line:". */
   private static final Pattern HEADER_LABEL =
       Pattern.compile(
@@ -54,8 +56,15 @@ final class CommentHeader {
 
   CommentHeader(
       List<String> leadingComments, Dialect dialect, int columnCount, ReadOptions options) {
+    // Beside a header, a comment such as "src -> dst" describes an edge, and not its columns.
+    boolean ignoresArrows =
+        leadingComments.stream()
+            .filter(ARROW.asPredicate().negate())
+            .anyMatch(
+                comment -> scoreNames(splitComment(dialect, comment, columnCount), options) > 1);
     comments =
         leadingComments.stream()
+            .filter(comment -> !ignoresArrows || !ARROW.matcher(comment).find())
             .filter(comment -> comment.chars().anyMatch(Character::isLetterOrDigit))
             .filter(comment -> !ROW_ORDER.matcher(comment).lookingAt())
             .toList();

@@ -48,8 +48,8 @@ final class JsonLinesSource implements RowSource {
 
   private final List<Map<String, @Nullable Object>> sampleRows = new ArrayList<>();
   private final OpenSplit split;
-  private final List<String> names;
-  private final FileHead head;
+  private List<String> names;
+  private FileHead head;
   private LineBuffer lines;
   private @Nullable Set<String> selectedNames;
   private Map<String, @Nullable Object> row = Map.of();
@@ -75,16 +75,66 @@ final class JsonLinesSource implements RowSource {
           ? split.createError("the first JSON objects have no keys")
           : firstError;
     }
-    head =
-        new FileHead(
-            split.getName(),
-            FileHead.Evidence.ROWS,
-            FileHead.Header.DECLARED,
-            IntStream.range(0, names.size())
-                .mapToObj(
-                    column -> RowValues.describeColumn(names.get(column), sampleColumn(column)))
-                .toList());
+    head = createHead(FileHead.Evidence.ROWS);
     lines = new LineBuffer(split, 0, split.getStart(), split.getEnd());
+  }
+
+  private FileHead createHead(FileHead.Evidence evidence) {
+    return new FileHead(
+        split.getName(),
+        evidence,
+        FileHead.Header.DECLARED,
+        IntStream.range(0, names.size())
+            .mapToObj(column -> RowValues.describeColumn(names.get(column), sampleColumn(column)))
+            .toList());
+  }
+
+  /**
+   * A file that lacks a needed key defines the schema only if no other does. It takes that key from
+   * the schema, unless it has an unknown one, which may be another name for it.
+   */
+  @Override
+  public void addOmittedColumns(ReadOptions options, int minCount) {
+    if (hasNeededKeys(options, minCount)) {
+      return;
+    }
+    sampleRowsWithOtherKeys();
+    names = mergeKeys(sampleRows);
+    InputSchema schema = options.schema();
+    if (schema != null && schema.head().listNames().containsAll(names)) {
+      names = schema.head().listNames();
+    }
+    head =
+        createHead(
+            hasNeededKeys(options, minCount) ? FileHead.Evidence.ROWS : FileHead.Evidence.ONE_LINE);
+  }
+
+  private boolean hasNeededKeys(ReadOptions options, int minCount) {
+    return names.size() >= Math.max(minCount, options.columns().size())
+        && Stream.concat(options.columns().stream(), Stream.ofNullable(options.idColumn()))
+            .filter(column -> !ColumnSelection.isIndexRange(column))
+            .allMatch(column -> names.stream().anyMatch(column::equalsIgnoreCase));
+  }
+
+  private void sampleRowsWithOtherKeys() {
+    Set<String> knownKeys = Set.copyOf(names);
+    sampleRows.addAll(
+        searchRows(rows ->
+            rows.filter(values -> !knownKeys.containsAll(values.keySet()))
+                .limit(MAX_SAMPLE_ROW_COUNT)
+                .toList()));
+  }
+
+  /** Passes the lazy stream of the file's first well-formed rows to {@code search}. */
+  private <T> T searchRows(Function<Stream<Map<String, @Nullable Object>>, T> search) {
+    LineBuffer splitLines = lines;
+    lines = new LineBuffer(split, 0, 0, MAX_SEARCH_BYTES);
+    try {
+      return search.apply(
+          Stream.generate(this::readWellFormedRow).takeWhile(hasRow -> hasRow).map(_ -> row));
+    } finally {
+      lines = splitLines;
+    }
   }
 
   /**
@@ -123,18 +173,9 @@ final class JsonLinesSource implements RowSource {
     if (sampled.size() == maxCount || head.columns().get(column).kind().isNumeric()) {
       return sampled;
     }
-    LineBuffer splitLines = lines;
-    lines = new LineBuffer(split, 0, 0, MAX_SEARCH_BYTES);
-    try {
-      return RowSource.collectValues(
-          Stream.generate(this::readWellFormedRow)
-              .takeWhile(hasRow -> hasRow)
-              .map(_ -> getValue(column)),
-          maxCount,
-          mapper);
-    } finally {
-      lines = splitLines;
-    }
+    return searchRows(rows ->
+        RowSource.collectValues(
+            rows.map(values -> values.get(names.get(column))), maxCount, mapper));
   }
 
   private boolean readWellFormedRow() {

@@ -45,6 +45,7 @@ final class RowCursor {
   private final boolean hasLglSourceType;
   private final int[] numericColumns;
   private final boolean hasTextColumn;
+  private final boolean isOneColumnCsv;
   private final ReadOptions options;
   private final TextLayout layout;
   private long rowPosition;
@@ -84,11 +85,17 @@ final class RowCursor {
             || (columnCount > 0
                 && EnumSet.of(Column.Kind.TEXT, Column.Kind.EMPTY)
                     .contains(head.columns().getFirst().kind()));
+    isOneColumnCsv = columnCount == 1 && split.getContentName().endsWith(".csv");
     this.options = options;
     lines = new LineBuffer(split, layout.getDataStart(), split.getStart(), split.getEnd());
     lines.declareSequentialRange();
     fields = new Fields(dialect);
     unclosedQuote = new UnclosedQuote(split, lines, dialect, options);
+  }
+
+  /** Only the name of such a file shows that its delimiter is a comma. */
+  boolean isOneColumnCsv() {
+    return isOneColumnCsv;
   }
 
   /** Returns whether the split has a further line. */

@@ -259,6 +259,7 @@ final class TextIdColumn {
     return id.contains("\"")
         || id.contains("\t")
         || id.indexOf(fields.getDelimiter().getCharacter()) >= 0
+        || (id.contains(",") && rows.isOneColumnCsv())
         || id.startsWith("#")
         || !id.strip().equals(id);
   }

@@ -100,10 +100,9 @@ final class TextSample {
           continue;
         }
         // An empty tuple shows no columns, so one stays in the sample only until a tuple follows.
-        if ((startsWithTuple || startsWithEmptyTuple)
-            && byteCount < MAX_BYTES
+        if ((startsWithEmptyTuple || (startsWithTuple && byteCount < MAX_BYTES))
             && EMPTY_TUPLE.matcher(text).matches()) {
-          byteCount += length;
+          byteCount += startsWithTuple ? length : 0;
           continue;
         }
         if (lines.size() == 1 && startsWithEmptyTuple && TUPLE.matcher(text).matches()) {

@@ -1,5 +1,6 @@
 package io.stagger.formats.text;
 
+import io.stagger.formats.Delimiter;
 import io.stagger.formats.Quoting;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.StringIdRules;
@@ -68,7 +69,7 @@ final class UnsupportedText {
 
   /**
    * Returns whether {@code leadingComments} may name sources of LGL, with {@code rows} as their
-   * targets and weights.
+   * targets and weights. Its writers put a space between those, and its readers also accept a tab.
    */
   static boolean mayBeLgl(List<String> leadingComments, List<Fields> rows) {
     return !leadingComments.isEmpty()
@@ -76,7 +77,11 @@ final class UnsupportedText {
         && rows.stream()
             .allMatch(row ->
                 row.getTrimmedCount() < 2
-                    || (row.getTrimmedCount() == 2 && Numbers.classifyField(row, 1).isNumeric()));
+                    || (row.getTrimmedCount() == 2
+                        && (row.getDelimiter() == Delimiter.SPACE
+                            || (row.getDelimiter() == Delimiter.TAB
+                                && hasLglSourceType(leadingComments, rows)))
+                        && Numbers.classifyField(row, 1).isNumeric()));
   }
 
   /**

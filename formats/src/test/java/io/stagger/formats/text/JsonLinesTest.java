@@ -7,10 +7,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.formats.ReadOptions;
 import io.stagger.formats.TestFiles;
 import io.stagger.formats.edge.RowShape;
 import io.stagger.formats.file.InputFile;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +29,44 @@ class JsonLinesTest {
         createJson("\uFEFF{'id':'a','v':[1,2.5],'x':{'y':NaN}}\r\n\n{'v':[3,4e1],'id':'b\\u00e9'}");
     assertThat(readPoints(file, Map.of("columns", "v", "id-column", "id"), 5))
         .containsExactly("a[1.0, 2.5]", "bé[3.0, 40.0]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "url,links", "1,2"})
+  void aKeyThatAllSampledRowsOmitIsNull(String columns) {
+    ReadOptions options =
+        ReadOptions.parse(columns.isEmpty() ? Map.of() : Map.of("columns", columns));
+    String leaves = "{'url':'z'}\n".repeat(2000);
+    String links = "{'url':'a','links':['b','c']}\n";
+
+    for (List<String> shards :
+        List.of(
+            List.of(links, leaves),
+            List.of(leaves, links),
+            List.of(leaves + links),
+            List.of(leaves, leaves + links))) {
+      assertThat(readEdges(createShards(shards), RowShape.EDGE, options, 5000))
+          .containsExactly("a|b", "a|c");
+    }
+  }
+
+  @Test
+  void aMisspelledKeyIsNoOmittedOne() {
+    ReadOptions options = ReadOptions.parse(Map.of("columns", "url,links"));
+    String misspelled = "{'url':'a','link':['b']}\n";
+
+    for (List<String> shards :
+        List.of(List.of(misspelled), List.of("{'url':'b','links':['c']}\n", misspelled))) {
+      assertThatThrownBy(() -> readEdges(createShards(shards), RowShape.EDGE, options, 5000))
+          .hasMessageContaining("--columns names 'links'");
+    }
+  }
+
+  private static List<InputFile> createShards(List<String> texts) {
+    return IntStream.range(0, texts.size())
+        .mapToObj(index ->
+            createFile(index + ".jsonl", texts.get(index).replace('\'', '"').getBytes(UTF_8)))
+        .toList();
   }
 
   @Test
