@@ -20,10 +20,10 @@ the latest modification time among all copies of a file, and so changes when a c
 hosts that the listing lacks. It now applies to every input. Comparing the number of missing digests with that of the absent hosts was rejected by reading:
 an absent host without shards would explain the loss of another host.
 
-## Cost and open case
+## A remaining case
 
 A host that never had shards, or has the same files as another, looks like one that lost its shards. If a further host is down, both cases above give a
-false `CONFLICT` until it returns. Host names in `inputVersions` would decide this; that changes `job.json` and is untried.
+false `CONFLICT` until it returns. Host names in `inputVersions` [now decide this](../repeat-identity.md).
 
 ## Test
 

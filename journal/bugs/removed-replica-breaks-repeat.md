@@ -14,3 +14,5 @@
 
 **Tests.** `ListingRulesTest.aVersionMatchesAfterTheHostOfItsCopyIsRemoved` was expected to fail. Its assignment lacked the lost disk that a removal records; with it, the test fails without the fix, and it now also checks an edit.
 `filesThatWereWrittenAfterARemovalNeedNoChecksums` covers the cost. On three machines, the repeat exits with 0, and with 2 after an edit of one byte.
+
+**Later.** That rule was deleted with the inference of lost shards, and [returned](../repeat-identity.md) on the record of removed paths.

@@ -8,8 +8,8 @@
 
 **Fix.** `StaggerClient.listInput` takes the job's upload mode, so the listing waits whenever the job would.
 
-**Open.** With `upload = "auto"`, the first run uploads, and the repeat fails in the same way, as at 4ccec135. Two designs were rejected and not built.
+**Uploads.** With `upload = "auto"`, the first run uploaded, and the repeat failed in the same way, as at 4ccec135. Two designs were rejected and not built.
 Trying the key of the client's file could skip a job although the workers have another file at that path. A listing that always waits delays each upload after a machine goes down, and fails the same way after 2 minutes.
-A fix needs the client to compute the `InputVersion` of the files that it uploads.
+The client now [computes the `InputVersion`](../repeat-identity.md) of the files that it uploads.
 
-**Tests.** `StaggerClientTest.listingIsUploadableOnlyIfTheJobWouldUpload` failed before. `RepeatedCommandTest.runSkipsAJobWhoseUploadedInputTheWorkersNowSee` is expected to fail.
+**Tests.** `StaggerClientTest.listingIsUploadableOnlyIfTheJobWouldUpload` failed before. `RepeatedCommandTest.runSkipsAJobWhoseUploadedInputTheWorkersNowSee` did too.

@@ -7,7 +7,7 @@ from stagger.fingerprints import VERSION_PREFIX, _has_same_input
 from stagger.status import JobStatus
 
 LOCATION = "/data/links"
-READ_VERSION = "read 0a 0b 0c"
+READ_VERSION = "read 0a@a 0b@b 0c@c"
 SUBMITTED_LISTING = {LOCATION: "1.0 a=1 b=2 c=3", VERSION_PREFIX + LOCATION: READ_VERSION}
 
 
@@ -24,27 +24,27 @@ def compare_input(submitted_fingerprints, listing, version):
 @pytest.mark.parametrize(
     ("listing", "version"),
     [
-        pytest.param("2.0 a=1 b=0 c=3", "other 0a 0c", id="all-hosts-up"),
-        pytest.param("2.0 a=1 b=0", "other 0a", id="another-host-down"),
+        pytest.param("2.0 a=1 b=0 c=3", "other 0a@a 0c@c", id="all-hosts-up"),
+        pytest.param("2.0 a=1 b=0", "other 0a@a", id="another-host-down"),
         pytest.param("2.0 a=1 b=1", "other 0a", id="only-copies-remain"),
+        pytest.param("2.0 a=1 b=2 d=4", "other 0a@a 0b@b 0d@d", id="added-shard"),
     ],
 )
-def test_deleted_shard_of_a_host_that_is_up_is_a_change(submitted_fingerprints, listing, version):
+def test_other_shards_of_a_host_that_is_up_are_a_change(submitted_fingerprints, listing, version):
     assert not compare_input(submitted_fingerprints, listing, version)
 
 
 def test_late_input_is_unchanged_while_a_host_is_down():
-    assert compare_input({}, "2.0 a=1 b=2", "other 0a 0b")
+    assert compare_input({}, "2.0 a=1 b=2", "other 0a@a 0b@b")
 
 
 def test_input_is_unchanged_while_the_host_with_the_latest_copy_is_down():
     # The `hostDigest` of each host includes the latest modification time among the copies.
-    assert compare_input(SUBMITTED_LISTING, "2.0 a=4 b=5", "other 0a 0b")
+    assert compare_input(SUBMITTED_LISTING, "2.0 a=4 b=5", "other 0a@a 0b@b")
 
 
-@pytest.mark.xfail(strict=True, reason="inputVersions do not name the host of a digest")
 def test_late_input_is_unchanged_while_a_host_is_down_and_another_has_no_shard():
-    assert compare_input({}, "2.0 a=1 b=2 d=0", "other 0a 0b")
+    assert compare_input({}, "2.0 a=1 b=2 d=0", "other 0a@a 0b@b")
 
 
 def test_repeated_call_does_not_wait_for_a_host_that_is_declared_down(

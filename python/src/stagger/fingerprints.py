@@ -18,6 +18,7 @@ ARGUMENTS = "arguments"
 BASE_KEY = "baseKey"
 VERSION_PREFIX = "version "
 HOST_DIGEST_PREFIX = "hostDigest "
+COPY_SEPARATOR = re.compile("[@,]")
 HOST_DIGEST = re.compile(r" (\S+)=([0-9a-f]+)")
 
 
@@ -82,14 +83,20 @@ def _matches_version(earlier: str | None, current: str | None) -> bool:
     """Compare two entries of `inputVersions`, either of which may lack the copies of some hosts."""
     if not earlier or not current:
         return False
-    earlier_content, *earlier_hosts = earlier.split()
-    current_content, *current_hosts = current.split()
+    earlier_content, earlier_hosts = _decode_version(earlier)
+    current_content, current_hosts = _decode_version(current)
     # A digest of the checksums of all bytes may follow that of the samples.
     if ":" in earlier_content and ":" in current_content:
         return earlier_content == current_content
     has_same_samples = _get_content_digest(earlier) == _get_content_digest(current)
     fewer_hosts, more_hosts = sorted([set(earlier_hosts), set(current_hosts)], key=len)
     return has_same_samples and fewer_hosts <= more_hosts
+
+
+def _decode_version(version: str) -> tuple[str, dict[str, list[str]]]:
+    """Return the content's digest, and the hosts with each copy's digest: none if all have it."""
+    content, *copies = version.split()
+    return content, {digest: hosts for digest, *hosts in map(COPY_SEPARATOR.split, copies)}
 
 
 def _decode_listing(fingerprint: str) -> tuple[str, dict[str, str]]:
@@ -159,20 +166,20 @@ def _has_same_input(job: JobStatus, name: str, location: str, fingerprints: dict
 
 
 def _matches_remaining_hosts(earlier: str | None, current: str | None, listing: str) -> bool:
-    """Return whether version `current` lacks only the files of hosts that `listing` lacks.
-
-    A version names no host. Unless each host of `listing` has a digest of its own in `current`,
-    a missing digest may be that of a host that is up and has lost its files.
-    """
+    """Return whether version `current` lacks only the files of hosts that `listing` lacks."""
     if not earlier or not current:
         return False
-    digests = set(current.split()[1:])
-    _, digests_by_host = _decode_listing(listing)
-    return (
-        "0" not in digests_by_host.values()
-        and 0 < len(digests_by_host) == len(digests)
-        and digests < set(earlier.split()[1:])
+    remaining_hosts = _decode_listing(listing)[1].keys()
+    earlier_copies, current_copies = _decode_version(earlier)[1], _decode_version(current)[1]
+    absent_hosts = set().union(*earlier_copies.values()) - remaining_hosts
+    return bool(remaining_hosts and absent_hosts) and all(
+        _select_digests(earlier_copies, host) == _select_digests(current_copies, host)
+        for host in remaining_hosts
     )
+
+
+def _select_digests(hosts_by_digest: dict[str, list[str]], host: str) -> set[str]:
+    return {digest for digest, hosts in hosts_by_digest.items() if not hosts or host in hosts}
 
 
 def _get_content_digest(version: str) -> str:

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats commands after their jobs, outputs or datasets have changed. */
 class RepeatedCommandTest {
@@ -141,9 +140,11 @@ class RepeatedCommandTest {
         """);
     String command = "run @rounds.toml --date 2027-01-03";
     runAndDeleteJob(command);
+    OutputFaults.deletePart(directory.resolve("one-round"));
     Files.writeString(directory.resolve("start-2027-01-02.csv"), "id,rank\n3,1.0\n");
     assertThat(runAndDeleteJob(command).findValue("sideInputs").get(0).asText())
         .isEqualTo(ranks.toString());
+    OutputFaults.deletePart(directory.resolve("one-round"));
     Files.writeString(ranks, "id,rank\n2,1.0\n");
 
     assertNeedsOverwrite(command);
@@ -164,6 +165,7 @@ class RepeatedCommandTest {
         """);
     String command = "run @restored.toml --date 2027-01-02";
     runAndDeleteJob(command);
+    OutputFaults.deletePart(directory.resolve("restored"));
     Path archivedRanks = Files.move(ranks, directory.resolve("archived.csv"));
     runOnCluster(command).requireError(2, "already exists");
     Files.move(archivedRanks, ranks);
@@ -176,7 +178,6 @@ class RepeatedCommandTest {
   }
 
   @Test
-  @ExpectedToFail("The first key describes the client's file, and the second the workers' listing.")
   void runSkipsAJobWhoseUploadedInputTheWorkersNowSee() throws IOException {
     // The workers are other processes, in which this path does not exist.
     Path clientOnlyPath =
@@ -184,11 +185,18 @@ class RepeatedCommandTest {
     Path link = Files.createSymbolicLink(directory.resolve("mount"), clientOnlyPath);
     Files.writeString(
         directory.resolve("mount.toml"), "[wcc]\ninput = 'mount/edges.csv'\noutput = 'uploaded'\n");
-    runOnCluster("run @mount.toml --run-id 1").requireSuccess();
+    String command = "run @mount.toml --run-id 1";
+    JsonNode jobId = runOnCluster(command).requireSuccess().findValue("id");
     Files.delete(link);
     Files.createSymbolicLink(link, directory);
 
-    runOnCluster("run @mount.toml --run-id 1").requireSuccess();
+    assertThat(runOnCluster(command).requireSuccess().findValue("id")).isEqualTo(jobId);
+    // The workers see the same name, size and samples with another modification time.
+    Path otherMount = Files.createDirectory(directory.resolve("other-mount"));
+    Files.copy(directory.resolve("edges.csv"), otherMount.resolve("edges.csv"));
+    Files.delete(link);
+    Files.createSymbolicLink(link, otherMount);
+    runOnCluster(command).requireError(2, "uploaded already exists");
   }
 
   @ParameterizedTest
@@ -303,6 +311,9 @@ class RepeatedCommandTest {
       runAndDeleteJob(command + day);
       removeVersions("unversioned/2027-01-0" + day);
     }
+    for (int day = 1; day <= 2; day++) {
+      OutputFaults.deletePart(directory.resolve("unversioned/2027-01-0" + day));
+    }
 
     runOnCluster(command + 1).requireSuccess();
     Files.move(directory.resolve("unversioned/2027-01-01"), directory.resolve("archived"));
@@ -373,6 +384,7 @@ class RepeatedCommandTest {
     runOnCluster("run @lost.toml --run-id 1").requireSuccess();
     runOnCluster(keyedCommand).requireSuccess();
     stopCluster();
+    OutputFaults.deletePart(directory.resolve("lost"));
     try (Stream<Path> paths = Files.walk(directory.resolve("cluster"))) {
       for (Path block : paths.filter(path -> path.toString().endsWith(".block")).toList()) {
         Files.delete(block);

@@ -9,13 +9,13 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats commands whose outputs another command or another job has written. */
 class RepeatedExportTest {
@@ -93,11 +93,11 @@ class RepeatedExportTest {
         output = 'reader'
         """);
     String command = "run @chain.toml --date 2027-01-02";
-    JsonNode readerId = runAndDeleteWriter(command);
+    JsonNode readerId = runAndDeleteWriter(command, "writer");
 
-    assertThat(runAndDeleteWriter(command)).isEqualTo(readerId);
+    assertThat(runAndDeleteWriter(command, "writer")).isEqualTo(readerId);
     Files.writeString(ranks, "id,rank\n2,1.0\n");
-    assertThat(runAndDeleteWriter(command + " --overwrite")).isNotEqualTo(readerId);
+    assertThat(runAndDeleteWriter(command + " --overwrite", "writer")).isNotEqualTo(readerId);
   }
 
   @Test
@@ -121,8 +121,35 @@ class RepeatedExportTest {
     for (JsonNode job : runOnCluster(command).requireSuccess().get("jobs")) {
       runOnCluster("job delete " + job.get("id").asText()).requireSuccess();
     }
+    for (String output : List.of("first", "second", "third")) {
+      OutputFaults.deletePart(directory.resolve(output));
+    }
 
     runOnCluster(command).requireSuccess();
+  }
+
+  @Test
+  void chainedNightsAreKeptAfterTheirJobsAreDeleted() throws IOException {
+    Files.writeString(
+        directory.resolve("nights.toml"),
+        """
+        [pagerank]
+        input = 'edges.csv'
+        rounds = 1
+        warm-start = 'nights/{previous-date}'
+        output = 'nights/{date}'
+        output-on-workers = true
+        """);
+    List<String> commands =
+        List.of("run @nights.toml --date 2027-01-01", "run @nights.toml --date 2027-01-02");
+    for (String command : commands) {
+      JsonNode jobId = runOnCluster(command).requireSuccess().findValue("id");
+      runOnCluster("job delete " + jobId.asText()).requireSuccess();
+    }
+
+    for (String command : commands) {
+      runOnCluster(command).requireSuccess();
+    }
   }
 
   @ParameterizedTest
@@ -147,13 +174,14 @@ class RepeatedExportTest {
         """
             .formatted(id, idType));
     String command = "run @labels.toml --run-id 1";
-    JsonNode readerId = runAndDeleteWriter(command);
+    JsonNode readerId = runAndDeleteWriter(command, "labels-" + id);
 
     if (hasArbitraryLabels) {
       runOnCluster(command).requireError(2, "label-ranks-" + id + " already exists");
-      assertThat(runAndDeleteWriter(command + " --overwrite")).isNotEqualTo(readerId);
+      assertThat(runAndDeleteWriter(command + " --overwrite", "labels-" + id))
+          .isNotEqualTo(readerId);
     } else {
-      assertThat(runAndDeleteWriter(command)).isEqualTo(readerId);
+      assertThat(runAndDeleteWriter(command, "labels-" + id)).isEqualTo(readerId);
     }
   }
 
@@ -176,16 +204,14 @@ class RepeatedExportTest {
         """);
     String command = "run @order.toml --run-id 1";
     JsonNode readerId = runOnCluster(command).requireSuccess().requiredAt("/jobs/reader/id");
-    assertThat(runAndDeleteWriter(command)).isEqualTo(readerId);
+    assertThat(runAndDeleteWriter(command, "ordered")).isEqualTo(readerId);
 
     runOnCluster(command).requireError(2, "row-labels already exists");
-    assertThat(runAndDeleteWriter(command + " --overwrite")).isNotEqualTo(readerId);
+    assertThat(runAndDeleteWriter(command + " --overwrite", "ordered")).isNotEqualTo(readerId);
   }
 
   @Test
-  @ExpectedToFail(
-      "the ranks are equal within their tolerance, but their order and the inertia can differ")
-  void clustersOfRecomputedRanksAreReplacedWithoutOverwrite() throws IOException {
+  void clusteredRanksAreKeptAfterTheirJobIsDeleted() throws IOException {
     StringBuilder edges = new StringBuilder("src,dst\n");
     for (int id = 0; id < 1000; id++) {
       edges.append("%1$d,%2$d\n%1$d,%3$d\n".formatted(id, (id + 1) % 1000, id * id % 997));
@@ -210,18 +236,21 @@ class RepeatedExportTest {
         output-on-workers = true
         """);
     String command = "run @clusters.toml --run-id 1";
-    for (JsonNode job : runOnCluster(command).requireSuccess().get("jobs")) {
+    JsonNode jobs = runOnCluster(command).requireSuccess().get("jobs");
+    for (JsonNode job : jobs) {
       runOnCluster("job delete " + job.get("id").asText()).requireSuccess();
     }
     // The key omits this warm start. It changes the ranks within the tolerance, as timing does.
     Files.writeString(start, "id,rank\n2,1.0\n");
 
-    runOnCluster(command).requireSuccess();
+    assertThat(runOnCluster(command).requireSuccess().at("/jobs/pagerank/id"))
+        .isEqualTo(jobs.requiredAt("/pagerank/id"));
   }
 
-  /** Returns the id of the job "reader". */
-  private static JsonNode runAndDeleteWriter(String command) throws IOException {
+  /** Makes the next run compute the job "writer" again. Returns the id of the job "reader". */
+  private static JsonNode runAndDeleteWriter(String command, String output) throws IOException {
     JsonNode report = runOnCluster(command).requireSuccess();
+    OutputFaults.deletePart(directory.resolve(output));
     runOnCluster("job delete " + report.at("/jobs/writer/id").asText()).requireSuccess();
     return report.requiredAt("/jobs/reader/id");
   }

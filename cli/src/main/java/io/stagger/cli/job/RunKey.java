@@ -9,9 +9,9 @@ import io.stagger.client.UploadMode;
 import io.stagger.client.model.ClusterStatus;
 import io.stagger.client.model.JobStatus;
 import io.stagger.formats.file.InputFile;
-import io.stagger.formats.location.ChecksumDirectories;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.location.InputVersion;
+import io.stagger.worker.input.InputVersions;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -40,6 +40,9 @@ final class RunKey {
 
   private static final String VERSION_FINGERPRINT_PREFIX = "version ";
 
+  /** Marks a job whose input's version is that of the client's files, which it then uploads. */
+  private static final String UPLOAD_FINGERPRINT = "uploadsInput";
+
   private final RunStep step;
   private final StaggerClient client;
   private final JobRequest request;
@@ -47,6 +50,7 @@ final class RunKey {
   private final boolean listsOnWorkers;
   private final Map<String, Optional<JobStatus>> listingsByLocation = new HashMap<>();
   private final Map<String, String> versionFingerprints = new HashMap<>();
+  private boolean uploadsInput;
 
   RunKey(
       RunStep step,
@@ -74,7 +78,7 @@ final class RunKey {
     if (knownKeys.stream().anyMatch(known -> known.startsWith(key))) {
       return key;
     }
-    Map<String, String> fingerprints = computeFingerprints();
+    Map<String, String> fingerprints = computeVersions();
     for (JobStatus job : knownJobs.reversed()) {
       String known = job.idempotencyKey();
       if (known.startsWith(prefix + VERSION)
@@ -101,6 +105,14 @@ final class RunKey {
 
   /** Returns what a job must store for {@link #selectKey} to find it from other copies. */
   Map<String, String> computeFingerprints() throws NoSuchAlgorithmException {
+    Map<String, String> fingerprints = computeVersions();
+    if (uploadsInput) {
+      fingerprints.put(UPLOAD_FINGERPRINT, "true");
+    }
+    return fingerprints;
+  }
+
+  private Map<String, String> computeVersions() throws NoSuchAlgorithmException {
     Map<String, String> fingerprints = new HashMap<>();
     fingerprints.put(OPTIONS_FINGERPRINT, computeDigest(listParts(false)));
     fingerprints.putAll(versionFingerprints);
@@ -120,7 +132,9 @@ final class RunKey {
   private boolean hasImportedOtherFiles(JobStatus job) {
     String imported = job.getStringMap(InputVersion.FIELD_NAME).get("input");
     String listed = versionFingerprints.get(VERSION_FINGERPRINT_PREFIX + step.command().input);
+    // The version of an import identifies uploaded files by their blocks.
     return imported != null
+        && !job.getStringMap("fingerprints").containsKey(UPLOAD_FINGERPRINT)
         && listed != null
         && !InputVersion.parse(imported)
             .contentDigest()
@@ -128,7 +142,7 @@ final class RunKey {
   }
 
   /** Covers what determines the result. The client's files count only where it uploads them. */
-  private List<Object> listParts(boolean includesListings) {
+  private List<Object> listParts(boolean includesListings) throws NoSuchAlgorithmException {
     List<Object> parts = listOptionParts();
     Map<String, ?> attachments = request.computeAttachmentDigests();
     if (listArgumentLocations().stream().anyMatch(this::isInOwnOutput)
@@ -144,17 +158,18 @@ final class RunKey {
               ? warmStart
               : input.location();
       if (!isInOwnOutput(location)) {
+        Optional<String> resultId = findResultId(step, location);
         parts.add(
-            findResultId(step, location)
-                .map(List::<Object>of)
-                .orElseGet(() ->
-                    describeInput(new JobInput(location, input.options()), includesListings)));
+            resultId.isPresent()
+                ? List.of(resultId.get())
+                : describeInput(new JobInput(location, input.options()), includesListings));
       }
     }
     return parts;
   }
 
-  private List<Object> describeInput(JobInput input, boolean includesListing) {
+  private List<Object> describeInput(JobInput input, boolean includesListing)
+      throws NoSuchAlgorithmException {
     String location = input.location();
     JobStatus listing = listsOnWorkers ? listInput(input, List.of()) : null;
     if (listing == null) {
@@ -165,7 +180,13 @@ final class RunKey {
             "%s does not exist on any worker, or is outside the workers' allowed roots, and upload is 'never'"
                 .formatted(location));
       }
-      return describeFiles(location, includesListing ? List.of() : listRewrittenOutputs());
+      if (!versionFingerprints.containsKey(VERSION_FINGERPRINT_PREFIX + location)) {
+        versionFingerprints.put(
+            VERSION_FINGERPRINT_PREFIX + location,
+            InputVersions.computeLocalVersion(location, listRewrittenOutputs()).formatText());
+      }
+      uploadsInput |= location.equals(step.command().input);
+      return includesListing ? describeFiles(location) : List.of(location);
     }
     long digest = StaggerClient.getInputDigest(listing).orElseThrow();
     versionFingerprints.put(
@@ -181,18 +202,21 @@ final class RunKey {
     List<Object> parts = listOptionParts();
     listArgumentLocations().stream()
         .filter(location -> !isInOwnOutput(location))
-        .forEach(location -> parts.add(describeFiles(location, List.of())));
+        .forEach(location -> parts.add(describeFiles(location)));
     if (listsOnWorkers) {
-      List<String> allHosts =
-          client.getCluster().workers().stream()
-              .map(ClusterStatus.Worker::host)
-              .distinct()
-              .toList();
+      List<String> allHosts = listAllHosts(client);
       request.listInputs().stream()
           .filter(input -> !isInOwnOutput(input.location()))
           .forEach(input -> parts.add(StaggerClient.getInputDigest(listInput(input, allHosts))));
     }
     return parts;
+  }
+
+  static List<String> listAllHosts(StaggerClient client) {
+    return client.getCluster().workers().stream()
+        .map(ClusterStatus.Worker::host)
+        .distinct()
+        .toList();
   }
 
   private List<Object> listOptionParts() {
@@ -277,18 +301,13 @@ final class RunKey {
     return (location + "/").startsWith(JobFile.resolveName(output, ""));
   }
 
-  private static List<Object> describeFiles(String location, List<String> rewrittenOutputs) {
-    var checksumDirectories = new ChecksumDirectories(rewrittenOutputs);
+  private static List<Object> describeFiles(String location) {
     FileAccess files = FileAccess.createUnrestricted();
     List<Object> parts = new ArrayList<>();
     if (files.isVisible(location)) {
-      List<InputFile> listed = new ArrayList<>(files.listFiles(location));
-      checksumDirectories.removeJobFiles(location, listed);
-      for (InputFile file : listed) {
-        parts.addAll(List.of(file.name(), file.size(), file.fingerprint()));
-        checksumDirectories
-            .findChecksum(file)
-            .ifPresentOrElse(parts::add, () -> parts.add(files.getModifiedNanos(file)));
+      for (InputFile file : files.listFiles(location)) {
+        parts.addAll(
+            List.of(file.name(), file.size(), file.fingerprint(), files.getModifiedNanos(file)));
       }
     }
     return parts;

@@ -2,11 +2,15 @@ package io.stagger.cli.job;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
+import io.stagger.client.JobInput;
 import io.stagger.client.JobOutput;
 import io.stagger.client.JobRequest;
+import io.stagger.client.RecordedOutput;
 import io.stagger.client.StaggerClient;
+import io.stagger.client.UploadMode;
 import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
+import io.stagger.formats.location.Evidence;
 import java.io.IOException;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -88,9 +92,7 @@ record RunStep(
                 job.state() == JobState.COMPLETE && job.idempotencyKey().startsWith(baseKey));
     // This machine's job.json does not show that the other machines still have their parts.
     if (exported.isPresent() && !command.outputOptions.onWorkers) {
-      System.err.printf("%s is already complete in %s%n", name, output.location());
-      printReuseNotice(exported.get());
-      return exported.get();
+      return reportComplete(exported.get(), output);
     }
     ExportTarget target = new ExportTarget(output, exported.orElse(null), true, keyCoversWarmStart);
     target.checkOutput();
@@ -114,6 +116,7 @@ record RunStep(
       runner.limitWait(earlierJob.get().id(), deadline);
     }
     // A job that is not accepted may still need an upload.
+    String rerunReason = null;
     if (earlierJob.isPresent() && earlierJob.get().accepted()) {
       try {
         return runner.resumeJob(earlierJob.get(), target);
@@ -121,9 +124,15 @@ record RunStep(
         if (e.getCode() != ErrorCode.NOT_FOUND && e.getCode() != ErrorCode.DATA_LOST) {
           throw e;
         }
-        System.err.printf("%s runs again: %s%n", name, e.getMessage());
+        rerunReason = e.getMessage();
         target = target.withEarlierJob(exported.orElse(earlierJob.get()));
       }
+    }
+    if (exported.isPresent() && canKeepOutput(lookupClient, output, exported.get())) {
+      return reportComplete(exported.get(), output);
+    }
+    if (rerunReason != null) {
+      System.err.printf("%s runs again: %s%n", name, rerunReason);
     }
     String key =
         earlierJob
@@ -142,6 +151,44 @@ record RunStep(
           Duration.ofMillis(Math.max(1, Duration.between(Instant.now(), deadline).toMillis())));
     }
     return runner.runAttempts(request, target);
+  }
+
+  private JobStatus reportComplete(JobStatus job, JobOutput output) {
+    System.err.printf("%s is already complete in %s%n", name, output.location());
+    printReuseNotice(job);
+    return job;
+  }
+
+  /**
+   * A recomputed result may differ in its last digits and its order, which would change the jobs
+   * that read it. That of k-means does not, and only its export restores the recorded centroids.
+   */
+  private boolean canKeepOutput(StaggerClient client, JobOutput output, JobStatus job) {
+    return !output.overwrite()
+        && !(command instanceof KMeansCommand)
+        && RecordedOutput.findOutput(command.catalogSource.get(), output.location(), true)
+            .filter(recorded -> !recorded.isDeleted())
+            .map(recorded -> recorded.record().job())
+            .filter(recordedJob -> recordedJob.id().equals(job.id()))
+            .isPresent()
+        && hasAllParts(client, output);
+  }
+
+  /** Returns whether the hosts that answer have every part of {@code output} on the workers. */
+  private static boolean hasAllParts(StaggerClient client, JobOutput output) {
+    JobInput parts = JobInput.of(JobFile.resolveName(output.location(), "*/part-*"));
+    try {
+      return client
+          .listInput(parts, RunKey.listAllHosts(client), List.of(), UploadMode.NEVER, null)
+          .map(listing -> listing.getStringMap(Evidence.FIELD_NAME).get("input"))
+          .filter(Evidence.OUTPUT_PARTS.getLabel()::equals)
+          .isPresent();
+    } catch (StaggerException e) {
+      if (e.getCode() == ErrorCode.INVALID_INPUT || e.getCode() == ErrorCode.REFUSED) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   private Optional<JobStatus> findOutputJob(JobOutput output) {

@@ -1,35 +1,47 @@
 package io.stagger.formats.location;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 
 /**
  * Identifies the state of an input's files, whichever copies of them a listing has reached.
  *
  * @param contentDigest covers the name, size and content samples of each file
  * @param checksumDigest covers all bytes of each file; empty unless the listing has read them
- * @param hostDigests each covers the files of one host, with the modification times of its copies
+ * @param hostsByDigest each key covers the files of one host, with the modification times of its
+ *     copies. Its value names the hosts with those files, and is empty if all hosts have them.
  */
-public record InputVersion(String contentDigest, String checksumDigest, Set<String> hostDigests) {
+public record InputVersion(
+    String contentDigest, String checksumDigest, Map<String, List<String>> hostsByDigest) {
   /** The field of a job's status that has the encoded version of each input by name. */
   public static final String FIELD_NAME = "inputVersions";
 
   public static InputVersion parse(String text) {
     List<String> digests = List.of(text.split(" ", -1));
     String[] content = digests.getFirst().split(":", 2);
-    return new InputVersion(
-        content[0],
-        content.length > 1 ? content[1] : "",
-        Set.copyOf(digests.subList(1, digests.size())));
+    Map<String, List<String>> hostsByDigest = new HashMap<>();
+    for (String copy : digests.subList(1, digests.size())) {
+      List<String> parts = List.of(copy.split("[@,]", -1));
+      hostsByDigest.put(parts.getFirst(), parts.subList(1, parts.size()));
+    }
+    return new InputVersion(content[0], content.length > 1 ? content[1] : "", hostsByDigest);
   }
 
+  /** Returns text such as {@code CONTENT:CHECKSUM DIGEST@host-1,host-2 DIGEST@host-3}. */
   public String formatText() {
-    String content =
-        checksumDigest.isEmpty() ? contentDigest : contentDigest + ":" + checksumDigest;
-    return Stream.concat(Stream.of(content), hostDigests.stream().sorted())
-        .collect(Collectors.joining(" "));
+    var text = new StringBuilder(contentDigest);
+    if (!checksumDigest.isEmpty()) {
+      text.append(':').append(checksumDigest);
+    }
+    new TreeMap<>(hostsByDigest)
+        .forEach((digest, hosts) ->
+            text.append(' ')
+                .append(digest)
+                .append(hosts.isEmpty() ? "" : "@" + String.join(",", hosts)));
+    return text.toString();
   }
 
   /**
@@ -40,8 +52,9 @@ public record InputVersion(String contentDigest, String checksumDigest, Set<Stri
       return contentDigest.equals(other.contentDigest)
           && checksumDigest.equals(other.checksumDigest);
     }
+    Set<String> digests = hostsByDigest.keySet();
+    Set<String> otherDigests = other.hostsByDigest.keySet();
     return contentDigest.equals(other.contentDigest)
-        && (hostDigests.containsAll(other.hostDigests)
-            || other.hostDigests.containsAll(hostDigests));
+        && (digests.containsAll(otherDigests) || otherDigests.containsAll(digests));
   }
 }

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one machine has proves nothing about the disk of an absent or removed one. */
 class LostHolderScenarioTest extends ShardScenario {
@@ -62,11 +61,10 @@ class LostHolderScenarioTest extends ShardScenario {
 
     assertThat(runJob("/night-1", "any")).contains("was removed", "--file-count N");
     assertCompletes("/night-1", 2);
-    assertCompletes("/night-2", "any");
+    assertCompletes("/night-2", 2);
   }
 
   @Test
-  @ExpectedToFail("The files have the times of a night that was written for two machines")
   void anyRefusesANightWhoseProducerWasRemovedBeforeTheOthersWrote() throws IOException {
     writeShard(2, "night/part-2");
     stopHost(2);

@@ -34,6 +34,9 @@ class ReplacedGenerationScenarioTest extends OutputInputScenario {
       Files.createSymbolicLink(links.resolve("table"), Path.of("../out/ranks"));
     }
     inputOptions.put("file-count", "any");
+    assertThat(runOnLocation(location).getFailure().getMessage())
+        .containsAnyOf("a later export has replaced", "was removed");
+    inputOptions.put("file-count", "2");
 
     assertRefusesReplaced(location);
   }

@@ -33,8 +33,7 @@ import java.util.stream.Collectors;
 /**
  * Decides whether the merged listing of one input has all of its files. Invariant: an import
  * commits only if its listing is authoritative, or matches a statement of the whole input. No
- * earlier listing takes part, and a clock only narrows {@code --file-count any}. See
- * journal/shards-need-evidence.md.
+ * earlier listing and no clock takes part. See journal/shards-need-evidence.md.
  */
 record InputCompleteness(
     StageAssignment assignment, Hosts hosts, InputSpec spec, ListedInput input) {
@@ -82,7 +81,7 @@ record InputCompleteness(
         checkAllHostsListed(describeLocalShards());
       }
       checkNotEmpty();
-      return Evidence.EXEMPT;
+      return input.getMatchesParts() ? Evidence.OUTPUT_PARTS : Evidence.EXEMPT;
     }
     if (gap.isPresent()) {
       throw hasLocalShards() && !hasExcessFiles()
@@ -162,9 +161,9 @@ record InputCompleteness(
     InputGenerations.checkParts(location, input);
     checkNotEmpty();
     if (isAny) {
-      // An output's list of parts shows whether a removed machine had one.
-      if (input.getOutputsCount() == 0) {
-        checkWrittenAfterRemovals();
+      // Only an output's list of parts shows whether a removed machine had one.
+      if (!isInOutput()) {
+        checkNoRemovedHolder();
       }
       return Evidence.ANY;
     }
@@ -184,23 +183,29 @@ record InputCompleteness(
         && (assignment.getAbsentHostsCount() > 0 || findRemovalMillis().isPresent());
   }
 
-  private void checkWrittenAfterRemovals() {
-    long removalNanos = TimeUnit.MILLISECONDS.toNanos(findRemovalMillis().orElse(Long.MIN_VALUE));
-    for (ListedFile file : input.getFilesList()) {
-      if (file.getModifiedNanos() < removalNanos) {
-        throw StaggerException.invalidInput(
-            ("a machine with its own disk at %s was removed after %s was written, so shards may be"
-                    + " missing; %s")
-                .formatted(
-                    spec.getLocation(),
-                    file.getName(),
-                    input.getHostsByLinkTargetCount() > 1
-                        ? "list all files in a %s there, and keep %s"
-                            .formatted(InputManifest.FILE_NAME, formatFileCount("any"))
-                        : "pass %s with the expected number of files"
-                            .formatted(formatFileCount("N"))));
-      }
+  /** The files' times prove nothing, since the removed machine may have written its shard first. */
+  private void checkNoRemovedHolder() {
+    if (findRemovalMillis().isPresent()) {
+      throw StaggerException.invalidInput(
+          "a machine with its own disk at %s was removed, so shards may be missing; %s"
+              .formatted(
+                  spec.getLocation(),
+                  input.getHostsByLinkTargetCount() > 1
+                      ? "list all files in a %s there, and keep %s"
+                          .formatted(InputManifest.FILE_NAME, formatFileCount("any"))
+                      : "pass %s with the expected number of files, or run 'stagger manifest DIR --shard I/N' on each producer"
+                          .formatted(formatFileCount("N"))));
     }
+  }
+
+  private boolean isInOutput() {
+    return input.getOutputsList().stream().anyMatch(ListedOutput::getContainsLocation);
+  }
+
+  /** Returns whether a machine that was removed may have had a copy of one of the files. */
+  boolean predatesRemoval() {
+    long removalNanos = TimeUnit.MILLISECONDS.toNanos(findRemovalMillis().orElse(Long.MIN_VALUE));
+    return input.getFilesList().stream().anyMatch(file -> file.getModifiedNanos() < removalNanos);
   }
 
   private OptionalLong findRemovalMillis() {
@@ -211,9 +216,7 @@ record InputCompleteness(
 
   /** Manifests, names and a count are about one directory. An output has its generation. */
   private void checkSameLinkTarget() {
-    if (input.getHostsByLinkTargetCount() > 1
-        && input.getOutputsList().stream().noneMatch(ListedOutput::getContainsLocation)
-        && !getFileCount().isAny()) {
+    if (input.getHostsByLinkTargetCount() > 1 && !isInOutput() && !getFileCount().isAny()) {
       throw StaggerException.invalidInput(
           ("%s leads to %s, so its shards may be of different runs; update the outdated link, or make"
                   + " a link to each machine's disk an --allowed-root of the workers, or pass %s")

@@ -21,7 +21,6 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -283,35 +282,11 @@ public final class InputListing {
   /** Returns the encoded {@link InputVersion} of each input, by the input's name. */
   Map<String, String> describeVersions() throws NoSuchAlgorithmException {
     Map<String, String> versions = new TreeMap<>();
-    MessageDigest digest = MessageDigest.getInstance("SHA-256");
     for (int index = 0; index < formats.size(); index++) {
-      List<ListedFile> files = listing.getInputs(index).getFilesList();
-      files.forEach(
-          file -> digest.update(ListingRules.copyStableFields(file).build().toByteArray()));
-      List<Integer> copyDigests = new ArrayList<>(listing.getInputs(index).getHostDigestsList());
-      // Another host may write the same part, so these files count as one further host.
-      ListingRules.computeCopyDigest(listing.getInputs(index), true).ifPresent(copyDigests::add);
-      var version =
-          new InputVersion(
-              HexFormat.of().formatHex(digest.digest(), 0, Long.BYTES),
-              computeChecksumDigest(files),
-              copyDigests.stream()
-                  .map(hostDigest -> HexFormat.of().toHexDigits(hostDigest.intValue()))
-                  .collect(Collectors.toSet()));
+      InputVersion version = InputVersions.computeVersion(listing.getInputs(index), rules.hosts());
       versions.put(formats.get(index).name(), version.formatText());
     }
     return versions;
-  }
-
-  private static String computeChecksumDigest(List<ListedFile> files)
-      throws NoSuchAlgorithmException {
-    if (files.isEmpty() || !files.stream().allMatch(ListedFile::hasChecksum)) {
-      return "";
-    }
-    ByteBuffer checksums = ByteBuffer.allocate(files.size() * Integer.BYTES);
-    files.forEach(file -> checksums.putInt(file.getChecksum()));
-    return HexFormat.of()
-        .formatHex(MessageDigest.getInstance("SHA-256").digest(checksums.array()), 0, Long.BYTES);
   }
 
   static byte[] encodeVersion(ListedFile file) {

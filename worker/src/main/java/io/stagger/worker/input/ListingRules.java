@@ -18,11 +18,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.zip.CRC32C;
 
 /** Merges the listings of hosts, and rejects a listing that may be only a part of the input. */
 record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hosts) {
@@ -102,10 +102,13 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
         && completeness.findEvidence().isEmpty();
   }
 
-  /** Another listing may reach only the absent copies of a file, which have other times. */
+  /**
+   * Another listing may reach only the absent or removed copies of a file, which have other times.
+   */
   private boolean mayLackReplicas(InputCompleteness completeness) {
     ListedInput input = completeness.input();
-    if (!input.getHasSeparateDirectories() || assignment.getAbsentHostsCount() == 0) {
+    if (!input.getHasSeparateDirectories()
+        || (assignment.getAbsentHostsCount() == 0 && !completeness.predatesRemoval())) {
       return false;
     }
     // The refusal of an incomplete input must not wait for checksums. The text of a manifest may
@@ -126,45 +129,23 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
   private ListedInput mergeSections(InputSpec spec, List<ListedInput> sections) {
     ListedInput input = ListedInput.getDefaultInstance();
     List<ListedFile> files = new ArrayList<>();
-    Set<Integer> hostDigests = new TreeSet<>();
+    Map<Integer, ByteString> hostsByCopyDigest = new TreeMap<>();
     for (ListedInput section : sections) {
-      hostDigests.addAll(listHostDigests(section));
+      InputVersions.getHostsByCopyDigest(section)
+          .forEach((digest, hostSet) -> hostsByCopyDigest.merge(digest, hostSet, Hosts::mergeSets));
       input =
           mergeInputs(
-              input, section.toBuilder().clearFiles().clearOutputs().clearHostDigests().build());
+              input,
+              section.toBuilder().clearFiles().clearOutputs().clearHostsByCopyDigest().build());
       files.addAll(section.getFilesList());
     }
     return input.toBuilder()
-        .addAllHostDigests(hostDigests)
+        .putAllHostsByCopyDigest(hostsByCopyDigest)
         // A range names an uploaded file by its index in the spec, so uploads keep that order.
         .addAllFiles(spec.getUploadedFilesCount() > 0 ? files : mergeCopies(files))
         .addAllOutputs(
             InputGenerations.mergeOutputs(sections, contents -> mergeSections(spec, contents)))
         .build();
-  }
-
-  /** A section that has files but no digests is not yet merged, so it has one host's times. */
-  private static List<Integer> listHostDigests(ListedInput section) {
-    return section.getHostDigestsCount() > 0
-        ? section.getHostDigestsList()
-        : computeCopyDigest(section, false).stream().toList();
-  }
-
-  /** Returns a digest of the files with, or else without, a version checksum, if there are any. */
-  static Optional<Integer> computeCopyDigest(ListedInput input, boolean hasVersionChecksum) {
-    List<ListedFile> files =
-        input.getFilesList().stream()
-            .filter(file -> file.hasVersionChecksum() == hasVersionChecksum)
-            .toList();
-    CRC32C digest = new CRC32C();
-    files.forEach(file -> digest.update(encodeCopy(file)));
-    return files.isEmpty() ? Optional.empty() : Optional.of((int) digest.getValue());
-  }
-
-  private static byte[] encodeCopy(ListedFile file) {
-    return file.hasVersionChecksum()
-        ? copyStableFields(file).setVersionChecksum(file.getVersionChecksum()).build().toByteArray()
-        : InputListing.encodeVersion(file);
   }
 
   private List<ListedFile> mergeCopies(List<ListedFile> files) {

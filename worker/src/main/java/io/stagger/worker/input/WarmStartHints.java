@@ -38,7 +38,7 @@ final class WarmStartHints {
                 : input.toBuilder()
                     .clearFiles()
                     .clearHead()
-                    .clearHostDigests()
+                    .clearHostsByCopyDigest()
                     .clearExportMillis()
                     .build())
         .toList();

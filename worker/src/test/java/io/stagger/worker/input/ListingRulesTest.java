@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ListingRulesTest {
   private static final long FILE_BYTES = 1 << 20;
@@ -134,16 +133,15 @@ class ListingRulesTest {
   }
 
   @Test
-  @ExpectedToFail("With no host absent, a listing reads no file for its checksum.")
   void aVersionMatchesAfterTheHostOfItsCopyIsRemoved() throws Exception {
-    InputVersion afterRemoval = computeVersionFromHost(createRules(), 1, 2, 7);
+    InputVersion afterRemoval = computeVersionFromHost(createRulesAfterRemoval(), 1, 2, 7);
 
     assertThat(computeVersionFromHost(0, 1, 7).matchesVersion(afterRemoval)).isTrue();
   }
 
   @Test
   void otherContentDoesNotMatchAfterTheHostOfItsCopyIsRemoved() throws Exception {
-    InputVersion afterRemoval = computeVersionFromHost(createRules(), 1, 2, 7);
+    InputVersion afterRemoval = computeVersionFromHost(createRulesAfterRemoval(), 1, 2, 7);
 
     assertThat(computeVersionFromHost(0, 1, 8).matchesVersion(afterRemoval)).isFalse();
   }
@@ -151,6 +149,28 @@ class ListingRulesTest {
   @Test
   void filesNeedNoChecksumsWhileAllHostsAnswer() throws Exception {
     assertThat(computeVersionFromHost(createRules(), 1, 2, 7).checksumDigest()).isEmpty();
+  }
+
+  @Test
+  void filesThatWereWrittenAfterARemovalNeedNoChecksums() throws Exception {
+    assertThat(computeVersionFromHost(createRulesAfterRemoval(), 1, 2_000_000, 7).checksumDigest())
+        .isEmpty();
+  }
+
+  @Test
+  void aVersionNamesTheHostsOfACopyUnlessAllHaveIt() throws Exception {
+    assertThat(computeVersion(1, 2).hostsByDigest().values())
+        .containsExactlyInAnyOrder(List.of("host-0"), List.of("host-1"));
+    assertThat(computeVersion(1, 1).hostsByDigest().values()).containsExactly(List.of());
+  }
+
+  /** The removal is 1 ms after the epoch. */
+  private static ListingRules createRulesAfterRemoval() {
+    ListingRules rules = createRules();
+    return new ListingRules(
+        rules.assignment().toBuilder().putRemovalMillisByPath("/", 1).build(),
+        rules.specs(),
+        rules.hosts());
   }
 
   private static InputVersion computeVersionFromHost(int host, long modifiedNanos, int checksum)
