@@ -10,13 +10,37 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SubmissionScenarioTest extends ShortageScenario {
   @Test
-  @ExpectedToFail(
-      value = "a graph job is accepted before its parameters are checked",
-      withExceptions = AssertionError.class)
   void aGraphJobWithAnInvalidParameterIsNotAccepted() {
     startCluster(2, LARGE_MEMORY_BYTES);
 
     String jobId = submitJob(workload.createSpec().putParameters("damping", "85"));
+
+    assertThat(awaitEnd(jobId).getAccepted()).isFalse();
+  }
+
+  @Test
+  void aCorrectedGraphJobReusesTheKeyOfAnInvalidOne() {
+    startCluster(2, LARGE_MEMORY_BYTES);
+    JobSpec.Builder spec = workload.createSpec().setIdempotencyKey("night");
+
+    assertThat(
+            awaitEnd(submitJob(spec.clone().putParameters("dampin", "0.8")))
+                .getFailure()
+                .getMessage())
+        .contains("parameter 'dampin' is not one of");
+
+    assertCompletesCorrectly(submitJob(spec));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a graph job on a stored dataset is accepted before a worker sees it",
+      withExceptions = AssertionError.class)
+  void aGraphJobOnAStoredDatasetWithAnInvalidParameterIsNotAccepted() {
+    startCluster(2, LARGE_MEMORY_BYTES);
+    importDataset(workload.createSpec());
+
+    String jobId = submitJob(createStoredSpec(workload).putParameters("damping", "85"));
 
     assertThat(awaitEnd(jobId).getAccepted()).isFalse();
   }

@@ -7,6 +7,9 @@ import io.stagger.api.JobParameters;
 import io.stagger.api.StaggerException;
 import io.stagger.api.exact.ExactRoundAlgorithm;
 import io.stagger.api.fixedpoint.FixedPointAlgorithm;
+import io.stagger.api.fixedpoint.LargeGraphAlgorithm;
+import io.stagger.api.fixedpoint.LargeGraphSummary;
+import io.stagger.transport.Attachments;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSpec;
 import java.io.IOException;
@@ -14,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.Set;
@@ -21,6 +25,11 @@ import java.util.Set;
 /** Finds a job's algorithm, among the built-in ones or in the job's own jar. */
 final class AlgorithmLoader {
   private static final String JAR_ATTACHMENT = "jar";
+
+  /** Every built-in graph algorithm can run on it. */
+  private static final LargeGraphSummary PLACEHOLDER_GRAPH =
+      new LargeGraphSummary(
+          1, 1, /* textIds= */ false, /* weighted= */ true, /* undirected= */ true, Map.of());
 
   private AlgorithmLoader() {}
 
@@ -42,6 +51,26 @@ final class AlgorithmLoader {
         new ArgumentNames(
             spec.getParametersMap().keySet(), attachments, spec.getVertexValuesMap().keySet());
     algorithm.findArgumentNames().ifPresent(known -> known.checkSubmission(submitted));
+  }
+
+  /**
+   * Rejects the arguments of a built-in graph algorithm that are wrong for every graph, so that the
+   * job fails before its import and is never accepted. A jar's code runs only in the iteration.
+   */
+  static void checkBuiltInGraphJob(JobSpec spec) {
+    if (spec.getDatasetKind() != DatasetKind.DATASET_KIND_GRAPH
+        || spec.getAlgorithm().isEmpty()
+        || spec.getListingOnly()
+        || !Attachments.listBlocks(spec).isEmpty()) {
+      return;
+    }
+    var parameters = new JobParameters(spec.getParametersMap(), Map.of());
+    Algorithm algorithm = loadAlgorithm(spec.getAlgorithm(), parameters);
+    checkInputKind(algorithm, spec);
+    checkArgumentNames(algorithm, spec);
+    if (algorithm instanceof LargeGraphAlgorithm graphAlgorithm) {
+      var _ = graphAlgorithm.createJob(parameters, PLACEHOLDER_GRAPH);
+    }
   }
 
   static Algorithm loadAlgorithm(String name, JobParameters parameters) {

@@ -140,6 +140,9 @@ final class StageAttempt implements StageContext {
   }
 
   private void startStage() {
+    if (assignment.getKind() == StageKind.STAGE_KIND_IMPORT) {
+      AlgorithmLoader.checkBuiltInGraphJob(assignment.getSpec());
+    }
     stage = host.createStage(this);
     stage.start();
     eventsBeforeStart.forEach(loop::runGuarded);
