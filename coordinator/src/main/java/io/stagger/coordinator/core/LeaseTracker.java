@@ -3,6 +3,7 @@ package io.stagger.coordinator.core;
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.core.membership.WorkerSessions;
+import io.stagger.coordinator.core.repair.DiskSpace;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.coordinator.metadata.ClusterState;
@@ -35,9 +36,15 @@ final class LeaseTracker {
   private static final long IDLE_TIMEOUT_TICKS =
       Duration.ofMinutes(10).dividedBy(Term.TICK_INTERVAL);
 
+  /** Exceeds the interval between a client's retries. */
+  private static final long SHORTAGE_EXPIRY_TICKS =
+      Duration.ofSeconds(5).dividedBy(Term.TICK_INTERVAL);
+
   private static final class Usage {
     private final BitSet unreadEntries = new BitSet();
     private long idleTicks;
+    private long unwritableBytes;
+    private long unwritableTick;
 
     Usage(Manifest manifest) {
       for (int index = 0; index < manifest.getEntriesCount(); index++) {
@@ -52,6 +59,7 @@ final class LeaseTracker {
   private final RandomGenerator random;
   private final Map<Long, Usage> usages = new HashMap<>();
   private int nextBlockIndex;
+  private long tickCount;
 
   LeaseTracker(
       Term term, WorkerSessions sessions, BlockClient blockClient, RandomGenerator random) {
@@ -66,7 +74,8 @@ final class LeaseTracker {
       MemorySegment content,
       Consumer<BlockRef> onStored,
       Consumer<Throwable> onFailure) {
-    getUsage(term.getState().getLease(leaseId)).idleTicks = 0;
+    Usage usage = getUsage(term.getState().getLease(leaseId));
+    usage.idleTicks = 0;
     // The term keeps the ids of different leaders apart.
     BlockId id =
         BlockId.newBuilder()
@@ -87,7 +96,31 @@ final class LeaseTracker {
                         AddLeaseBlock.newBuilder().setLeaseId(leaseId).setBlock(block)),
                 _ -> onStored.accept(block),
                 onFailure),
-        onFailure);
+        failure -> {
+          if (!new DiskSpace(sessions, candidates).canStoreBlock(content.byteSize())) {
+            usage.unwritableBytes = content.byteSize();
+            usage.unwritableTick = tickCount;
+          }
+          onFailure.accept(failure);
+        });
+  }
+
+  /**
+   * Returns the free space per worker that lets the uploads on full disks continue, or 0 without
+   * one. An upload's size is unknown, so it gets as much again as it has stored.
+   */
+  long computeRequiredFreeBytes() {
+    long requiredBytes = 0;
+    for (LeaseRecord lease : term.getState().listLeases()) {
+      Usage usage = getUsage(lease);
+      if (usage.unwritableBytes > 0 && tickCount - usage.unwritableTick < SHORTAGE_EXPIRY_TICKS) {
+        long shareBytes =
+            DiskSpace.sumBlockBytes(lease.getManifest())
+                / Math.max(1, sessions.listResponsive().size());
+        requiredBytes += DiskSpace.estimateFileBytes(usage.unwritableBytes) + shareBytes;
+      }
+    }
+    return requiredBytes;
   }
 
   void readBlock(
@@ -181,6 +214,7 @@ final class LeaseTracker {
   }
 
   void onTick() {
+    tickCount++;
     List<LeaseRecord> leases = term.getState().listLeases();
     usages.keySet().retainAll(leases.stream().map(LeaseRecord::getId).toList());
     for (LeaseRecord lease : leases) {
