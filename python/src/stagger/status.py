@@ -31,13 +31,14 @@ class Stage(_Document):
 
 
 class Straggler(_Document):
-    """A slow, paused or lost worker. `cost_seconds` estimates how long it delayed the job."""
+    """A slow, paused, excluded or lost worker. `cost_seconds` estimates the job's delay."""
 
     worker: str
     slow_seconds: float
     slowdown: float | None = None
     paused_seconds: float
     lost_seconds: float
+    excluded_seconds: float = 0
     cost_seconds: float
 
 

@@ -33,6 +33,10 @@ export function takeTokenFromUrl() {
 }
 
 export async function fetchResponse(path) {
+  // No request can carry other characters in a header.
+  if (!/^[!-~]+$/.test(getToken())) {
+    throw new SignInRequiredError("This token is incomplete or mistyped.");
+  }
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${getToken()}` },
     redirect: "error",

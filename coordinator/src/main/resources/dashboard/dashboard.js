@@ -20,6 +20,7 @@ import {
 import { renderLegend } from "./timeline.js";
 
 const REFRESH_INTERVAL_MILLIS = 1500;
+const LATE_REFRESH_MILLIS = 5000;
 const EMPTY_TIMELINE = { workers: [], samples: [] };
 
 const getJobPath = (job) => `/v1/jobs/${encodeURIComponent(job.id)}`;
@@ -35,7 +36,7 @@ function renderCluster(cluster) {
   updateText(getElement("#leader"), `Leader: ${cluster.leader}`);
   renderFigures(getElement("#health"), [
     ["Workers up", `${upCount} of ${cluster.workers.length}`, upCount < cluster.workers.length ? "warning" : "good"],
-    ["Failure domains", `${answering} (${required} needed)`, answering < required ? "bad" : "good"],
+    ["Failure domains that answer", `${answering} (${required} needed)`, answering < required ? "bad" : "good"],
     ["Blocks", formatNumber(cluster.blockCount)],
     ["Under-replicated", formatNumber(underReplicated), underReplicated ? "warning" : "good"],
     ["With no live copy", formatNumber(unavailable), unavailable ? "bad" : "good"],
@@ -50,6 +51,7 @@ function renderCluster(cluster) {
     Memory: (worker) => formatBytes(worker.memoryBytes),
     Blocks: (worker) => formatNumber(worker.blockCount),
     Stored: (worker) => formatBytes(worker.blockBytes),
+    Excluded: ({ exclusionReason = "" }) => createElement("span", { title: exclusionReason }, exclusionReason),
     "Free disk": (worker) =>
       worker.state === "DOWN" ? "unknown" : formatBytes(worker.freeDiskBytes),
   };
@@ -118,6 +120,22 @@ function showUnreachableNotice() {
   );
 }
 
+async function showFailureNotice(error) {
+  // The notice then names the failure of the refresh.
+  await refreshCoordinators().catch(() => {});
+  if (!coordinators.length || coordinators.some(({ leader }) => leader)) {
+    showNotice(`Cannot refresh: ${error.message}. Retrying.`);
+    return;
+  }
+  const upCount = coordinators.filter(({ state }) => state === "UP").length;
+  setSignedIn(true);
+  updateText(getElement("#leader"), "No leader");
+  showNotice(
+    `The cluster has no leader, and ${upCount} of ${coordinators.length} coordinators are up.` +
+      " Jobs and workers are out of date until one is elected.",
+  );
+}
+
 function setSignedIn(signedIn) {
   getElement("#sign-in").hidden = signedIn;
   for (const selector of ["main", "#sign-out", "#leader"]) {
@@ -166,8 +184,9 @@ async function refreshPage() {
     setSignedIn(false);
     return;
   }
+  const lateTimer = setTimeout(() => refreshId === latestRefreshId && showUnreachableNotice(), LATE_REFRESH_MILLIS);
   try {
-    const data = await fetchPageData();
+    const data = await fetchPageData().finally(() => clearTimeout(lateTimer));
     if (refreshId === latestRefreshId) {
       renderPage(data);
     }
@@ -178,7 +197,7 @@ async function refreshPage() {
     } else if (error instanceof api.UnreachableError) {
       showUnreachableNotice();
     } else {
-      showNotice(`Cannot refresh: ${error.message}. Retrying.`);
+      await showFailureNotice(error);
     }
   }
   if (refreshId === latestRefreshId) {

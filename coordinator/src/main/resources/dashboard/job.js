@@ -16,6 +16,8 @@ import {
 } from "./rendering.js";
 import { renderTimeline } from "./timeline.js";
 
+let chosenMetric;
+
 function renderStragglers(stragglers) {
   const formatNonZero = (seconds) => (seconds ? formatSeconds(seconds) : "");
   const columns = {
@@ -23,9 +25,10 @@ function renderStragglers(stragglers) {
     "Cost to the job": (row) => formatSeconds(row.costSeconds),
     Slow: (row) => (row.slowSeconds ? `${row.slowdown}x for ${formatSeconds(row.slowSeconds)}` : ""),
     Paused: (row) => formatNonZero(row.pausedSeconds),
+    Excluded: (row) => formatNonZero(row.excludedSeconds),
     Lost: (row) => formatNonZero(row.lostSeconds),
   };
-  renderTable(getElement("#stragglers"), columns, stragglers, "No worker was slow, paused or lost.");
+  renderTable(getElement("#stragglers"), columns, stragglers, "No worker was slow, paused, excluded or lost.");
 }
 
 export function renderJob(job, timeline) {
@@ -63,7 +66,11 @@ export function renderJob(job, timeline) {
   options.forEach((option) => (option.dataset.key = option.value));
   updateChildren(metricSelect, options);
   metricSelect.hidden = !metricSelect.length;
-  metricSelect.onchange = () =>
-    renderConvergence(getElement("#convergence"), timeline.samples, metricSelect.value);
-  metricSelect.onchange();
+  metricSelect.selectedIndex = Math.max(0, options.findIndex(({ value }) => value === chosenMetric));
+  const renderCurve = () => renderConvergence(getElement("#convergence"), timeline.samples, metricSelect.value);
+  metricSelect.onchange = () => {
+    chosenMetric = metricSelect.value;
+    renderCurve();
+  };
+  renderCurve();
 }

@@ -9,14 +9,19 @@ const ROW_HEIGHT = 15;
 const LABEL_WIDTH = 130;
 const RIGHT_MARGIN = 30;
 const AXIS_HEIGHT = 20;
-const TICK_COUNT = 8;
+const MAX_TICK_COUNT = 8;
+const MIN_TICK_WIDTH = 60;
+/** The resolution of a label. */
+const MIN_TICK_SECONDS = 0.01;
 
 const COLORS = {
   computing: "#8db2d9",
   waiting: "#f4f6f9",
   slow: "#f5a623",
   paused: "#d62f2f",
+  excluded: "#8e5bb5",
   lost: "#30343b",
+  unreported: "#b4b9c2",
   gaveUp: "#5b2a00",
   tookOver: "#0b6b3a",
 };
@@ -27,7 +32,9 @@ export function renderLegend(list) {
     waiting: "waiting",
     slow: "slow",
     paused: "paused",
+    excluded: "excluded",
     lost: "lost",
+    unreported: "no data: the leader changed",
     gaveUp: "gave up a partition",
     tookOver: "took over a partition",
   };
@@ -121,8 +128,10 @@ function drawRows(canvas, rows, seconds) {
   rows.forEach((row, index) => drawRow(context, row, index * ROW_HEIGHT, getX, seconds));
   context.fillStyle = "#5c6878";
   context.textAlign = "center";
-  for (let tick = 0; tick <= TICK_COUNT; tick++) {
-    context.fillText(formatSeconds((seconds * tick) / TICK_COUNT), getX(tick / TICK_COUNT), height - 5);
+  const fittingCount = Math.min(MAX_TICK_COUNT, (getX(1) - getX(0)) / MIN_TICK_WIDTH, seconds / MIN_TICK_SECONDS);
+  const tickCount = Math.max(1, Math.floor(fittingCount));
+  for (let tick = 0; tick <= tickCount; tick++) {
+    context.fillText(formatSeconds((seconds * tick) / tickCount), getX(tick / tickCount), height - 5);
   }
 }
 

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,8 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
       @Nullable String dataDirectory,
       boolean leader,
       @Nullable String address,
-      @Nullable String failureDomain) {}
+      @Nullable String failureDomain,
+      @Nullable String exclusionReason) {}
 
   record Storage(
       int requiredFailureDomains,
@@ -81,13 +83,15 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
               null,
               leader,
               coordinator.url().toString(),
+              null,
               null));
     }
     // Without a leader, a running process is all that is known of a worker.
     String unlistedState = status == null ? "UP" : "STARTING";
     localNodes.forEach((id, node) -> {
       String state = node.findProcess().isPresent() ? unlistedState : "DOWN";
-      reports.putIfAbsent(id, new NodeReport(id, "worker", state, null, null, false, null, null));
+      reports.putIfAbsent(
+          id, new NodeReport(id, "worker", state, null, null, false, null, null, null));
     });
     Storage storage = null;
     if (status != null) {
@@ -102,7 +106,8 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
                 null,
                 false,
                 worker.host() + ":" + worker.port(),
-                worker.failureDomain()));
+                worker.failureDomain(),
+                worker.exclusionReason()));
       }
       storage =
           new Storage(
@@ -132,7 +137,8 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
         node.getDataDirectory().toString(),
         report.leader(),
         report.address(),
-        report.failureDomain());
+        report.failureDomain(),
+        report.exclusionReason());
   }
 
   String formatText() {
@@ -158,6 +164,10 @@ record ClusterReport(List<NodeReport> nodes, boolean acceptingJobs, @Nullable St
                 storage.blockCount(),
                 storage.underReplicatedBlockCount(),
                 storage.unavailableBlockCount())
+        + nodes.stream()
+            .filter(node -> node.exclusionReason() != null)
+            .map(node -> "\nJobs run without %s: %s.".formatted(node.id(), node.exclusionReason()))
+            .collect(Collectors.joining())
         + (storage.unreportedSinceRestore().isEmpty()
             ? ""
             : "\nNot reported since the metadata was restored: %s. Start or remove them."

@@ -113,6 +113,9 @@ public final class TextFormat {
     if (worker.pausedSeconds() > 0) {
       states.add("paused for %.1f s".formatted(worker.pausedSeconds()));
     }
+    if (worker.excludedSeconds() > 0) {
+      states.add("excluded for %.1f s".formatted(worker.excludedSeconds()));
+    }
     if (worker.lostSeconds() > 0) {
       states.add("lost for %.1f s".formatted(worker.lostSeconds()));
     }

@@ -35,6 +35,15 @@ class ClusterReportTest {
   }
 
   @Test
+  void namesAnExcludedWorkerWithTheReason() {
+    var worker = new ClusterStatus.Worker("w", "UP", "a", 1, "a", 1, 1, 0, 0, 0, "it is slow");
+    var status = new ClusterStatus(LEADER_ID, List.of(worker), 2, 1, 0, 0, 0, List.of());
+
+    assertThat(ClusterReport.createReport(Map.of(), List.of(), status).formatText())
+        .contains("Jobs run without w: it is slow.");
+  }
+
+  @Test
   void aWorkerWithoutAPidFileIsDownOnlyIfTheLeaderDoesNotHearIt() {
     var nodes =
         Map.of(
@@ -42,7 +51,7 @@ class ClusterReportTest {
             new Node("supervised", Node.Role.WORKER, 0, directory),
             "stopped",
             new Node("stopped", Node.Role.WORKER, 1, directory));
-    var worker = new ClusterStatus.Worker("supervised", "UP", "a", 1, "a", 1, 1, 0, 0, 0);
+    var worker = new ClusterStatus.Worker("supervised", "UP", "a", 1, "a", 1, 1, 0, 0, 0, null);
     var status = new ClusterStatus(LEADER_ID, List.of(worker), 2, 1, 0, 0, 0, List.of());
 
     assertThat(ClusterReport.createReport(nodes, List.of(), status).nodes())

@@ -1,6 +1,7 @@
 package io.stagger.client.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workers and the replica health, as the leader sees them.
@@ -27,6 +28,7 @@ public record ClusterStatus(
    *
    * @param state {@code UP}, {@code DOWN}, {@code DRAINING} or {@code DRAINED}
    * @param freeDiskBytes not current if {@code state} is {@code DOWN}
+   * @param exclusionReason why jobs run without it although it answers
    */
   public record Worker(
       String id,
@@ -38,5 +40,6 @@ public record ClusterStatus(
       long memoryBytes,
       long blockCount,
       long blockBytes,
-      long freeDiskBytes) {}
+      long freeDiskBytes,
+      @Nullable String exclusionReason) {}
 }

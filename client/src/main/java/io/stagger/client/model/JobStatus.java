@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.stagger.formats.output.ExportTimes;
 import java.util.List;
 import java.util.Map;
@@ -79,11 +81,12 @@ public record JobStatus(
       long blockBytes) {}
 
   /**
-   * A worker that was slow, paused or lost during the job.
+   * A worker that was slow, paused, excluded or lost during the job.
    *
    * @param slowdown its time for a task over that of the median worker, while it was slow
    * @param pausedSeconds the time in which it sent no heartbeat, and was not yet declared down
    * @param lostSeconds the time from being declared down until it worked on the job again
+   * @param excludedSeconds the time in which it answered, but the job ran without it
    * @param costSeconds an estimate of how much longer the job took because of this worker
    */
   public record Straggler(
@@ -92,6 +95,7 @@ public record JobStatus(
       @Nullable Double slowdown,
       double pausedSeconds,
       double lostSeconds,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) double excludedSeconds,
       double costSeconds) {}
 
   public OptionalDouble findMetric(String name) {

@@ -338,6 +338,14 @@ final class LeaderService implements ClusterService {
   }
 
   private static LogEntry.Builder createRemovalEntry(Leader leader, String nodeId) {
+    WorkerRecord record = leader.getTerm().getState().getWorkers().findWorker(nodeId);
+    if (record != null
+        && record.getUp()
+        && !leader.getSessions().hasAnswered(record.getInfo(), 0)) {
+      throw new StaggerException(
+          ErrorCode.UNAVAILABLE,
+          "worker '" + nodeId + "' has neither answered the new leader nor been declared down yet");
+    }
     // The transition checks only the blocks, and must not change for the entries of old logs.
     if (leader.getViews().describeCluster().getWorkersList().stream()
         .anyMatch(worker ->

@@ -163,12 +163,23 @@ final class ViewBuilder {
           .addWorkersBuilder()
           .setInfo(info)
           .setState(getWorkerState(worker, neededNodeIds.contains(info.getNodeId())))
+          .setExclusionReason(describeExclusion(worker))
           .setBlockCount(blocks.countHeldBlocks(info.getNodeId()))
           .setBlockBytes(blocks.sumHeldBytes(info.getNodeId()))
           .setFreeDiskBytes(
               Math.max(0, sessions.getLastHeartbeat(info.getIncarnation()).getFreeDiskBytes()));
     }
     return cluster.build();
+  }
+
+  /** A cut has no record in a worker, since each job chooses the side that it runs without. */
+  private String describeExclusion(WorkerRecord worker) {
+    if (!isUp(worker)) {
+      return "";
+    }
+    return worker.getExclusionReason().isEmpty() && monitor.isExcluded(worker.getInfo())
+        ? "a network cut separates it from other workers"
+        : worker.getExclusionReason();
   }
 
   /** Returns whether the worker has reported that it keeps the blocks of a lost history. */

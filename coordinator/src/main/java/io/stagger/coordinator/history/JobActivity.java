@@ -1,6 +1,8 @@
 package io.stagger.coordinator.history;
 
 import io.stagger.coordinator.metadata.JobStage;
+import io.stagger.coordinator.metadata.JobTable;
+import io.stagger.coordinator.proto.EpisodeKind;
 import io.stagger.coordinator.proto.JobHistory;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobTimeline;
@@ -35,6 +37,7 @@ public final class JobActivity {
   private final StragglerDetector detector;
   private final long submitMillis;
   private JobSummary liveSummary = JobSummary.getDefaultInstance();
+  private long liveAttemptId;
 
   /** Starts the activity of {@code job} from the history that an earlier leader stored, if any. */
   public JobActivity(JobRecord job, long nowMillis) {
@@ -45,7 +48,14 @@ public final class JobActivity {
       samples.addAll(stored.getSamplesList());
       for (WorkerTimeline worker : stored.getWorkersList()) {
         getWorker(worker.getNodeId()).restoreTimeline(worker);
-        detector.getWorker(worker.getNodeId()).restoreTimeline(worker);
+        WorkerHealth health = detector.getWorker(worker.getNodeId());
+        health.restoreTimeline(worker);
+        if (JobTable.isActive(job)
+            && stored.getObservedMillis() > 0
+            && stored.getObservedMillis() < nowMillis) {
+          health.addEpisode(
+              EpisodeKind.EPISODE_KIND_UNREPORTED, stored.getObservedMillis(), nowMillis);
+        }
       }
       JobStage.listStages(job).stream()
           .filter(JobStage::isRunning)
@@ -87,7 +97,7 @@ public final class JobActivity {
     getWorker(nodeId).recordReport(attempt.kind(), report, workers.size());
     detector.getWorker(nodeId).recordReport(previous, report, nowMillis);
     if (attempt.kind() == StageKind.STAGE_KIND_ITERATE) {
-      recordSummary(report.getProgress().getSummary(), nowMillis);
+      recordSummary(report.getAttemptId(), report.getProgress().getSummary(), nowMillis);
     }
   }
 
@@ -95,12 +105,16 @@ public final class JobActivity {
     return detector;
   }
 
-  private void recordSummary(JobSummary summary, long nowMillis) {
+  /** A later attempt replaces the summary even if it has started from an earlier checkpoint. */
+  private void recordSummary(long attemptId, JobSummary summary, long nowMillis) {
+    JobSummary previous =
+        attemptId == liveAttemptId ? liveSummary : JobSummary.getDefaultInstance();
     boolean newer =
-        summary.getGlobalRounds() == liveSummary.getGlobalRounds()
-            ? summary.getRounds() > liveSummary.getRounds()
-            : summary.getGlobalRounds() > liveSummary.getGlobalRounds();
-    if (newer) {
+        summary.getGlobalRounds() == previous.getGlobalRounds()
+            ? summary.getRounds() > previous.getRounds()
+            : summary.getGlobalRounds() > previous.getGlobalRounds();
+    if (newer && attemptId >= liveAttemptId) {
+      liveAttemptId = attemptId;
       liveSummary = summary;
       if (samples.size() < MAX_SAMPLES) {
         samples.add(
@@ -178,7 +192,10 @@ public final class JobActivity {
 
   private JobTimeline buildTimeline(Function<WorkerActivity, WorkerTimeline.Builder> buildWorker) {
     JobTimeline.Builder timeline =
-        JobTimeline.newBuilder().setSubmitMillis(submitMillis).addAllSamples(samples);
+        JobTimeline.newBuilder()
+            .setSubmitMillis(submitMillis)
+            .setObservedMillis(detector.getLastTickMillis())
+            .addAllSamples(samples);
     workers.forEach((nodeId, worker) -> {
       WorkerHealth health = detector.getWorker(nodeId);
       timeline.addWorkers(

@@ -11,11 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Finds the slow, paused and lost workers of one job, and estimates how long each delayed it. See
- * journal/job-history.md.
+ * Finds the slow, paused, excluded and lost workers of one job, and estimates how long each delayed
+ * it. See journal/job-history.md.
  */
 public final class StragglerDetector {
   /** Two heartbeat intervals. */
@@ -31,6 +32,7 @@ public final class StragglerDetector {
   private long windowStartMillis;
   private long lastTickMillis;
   private double idleShare;
+  private Set<WorkerInfo> excludedWorkers = Set.of();
 
   StragglerDetector(long nowMillis) {
     startMillis = nowMillis;
@@ -40,6 +42,15 @@ public final class StragglerDetector {
 
   WorkerHealth getWorker(String nodeId) {
     return workers.computeIfAbsent(nodeId, WorkerHealth::new);
+  }
+
+  /** Sets the workers that answer, but that the job runs without. */
+  public void setExcludedWorkers(Set<WorkerInfo> excludedWorkers) {
+    this.excludedWorkers = excludedWorkers;
+  }
+
+  long getLastTickMillis() {
+    return lastTickMillis;
   }
 
   /**
@@ -57,6 +68,9 @@ public final class StragglerDetector {
                 EpisodeKind.EPISODE_KIND_PAUSED,
                 Math.max(startMillis, nowMillis - MIN_PAUSE.toMillis()),
                 nowMillis);
+      } else if (worker.getUp() && excludedWorkers.contains(worker.getInfo())) {
+        getWorker(nodeId)
+            .recordPresence(EpisodeKind.EPISODE_KIND_EXCLUDED, lastTickMillis, nowMillis);
       } else if (workers.containsKey(nodeId)) {
         getWorker(nodeId)
             .recordPresence(
@@ -129,7 +143,7 @@ public final class StragglerDetector {
 
   /** A garbage collection makes any worker slow for a moment. */
   private boolean isSignificant(Straggler totals) {
-    return totals.getPausedMillis() + totals.getLostMillis() > 0
+    return totals.getPausedMillis() + totals.getLostMillis() + totals.getExcludedMillis() > 0
         || totals.getMissedMillis()
             >= Math.max(MIN_MISSED_MILLIS, MIN_MISSED_SHARE * (lastTickMillis - startMillis));
   }

@@ -12,7 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's measured speed in one job, and the episodes in which it was slow, paused or lost.
+ * One worker's measured speed in one job, and the episodes in which it was slow, paused, excluded
+ * or lost.
  */
 final class WorkerHealth {
   /** The processor time of a process has a resolution of 10 ms. */
@@ -82,6 +83,8 @@ final class WorkerHealth {
     long millis = Math.max(0, nowMillis - Math.max(startMillis, absenceEndMillis));
     if (isAwaitingReturn) {
       totals.setLostMillis(totals.getLostMillis() + millis);
+    } else if (absence == EpisodeKind.EPISODE_KIND_EXCLUDED) {
+      totals.setExcludedMillis(totals.getExcludedMillis() + millis);
     } else {
       totals.setPausedMillis(totals.getPausedMillis() + millis);
     }
@@ -149,7 +152,7 @@ final class WorkerHealth {
   }
 
   Straggler getTotals() {
-    return totals.build();
+    return totals.clone().setMissedMillis(totals.getMissedMillis() + uncountedMissedMillis).build();
   }
 
   List<Episode> listEpisodes() {
@@ -160,7 +163,7 @@ final class WorkerHealth {
     return taskWallNanos / threadCount / 1_000_000;
   }
 
-  private void addEpisode(EpisodeKind kind, long startMillis, long endMillis) {
+  void addEpisode(EpisodeKind kind, long startMillis, long endMillis) {
     if (!episodes.isEmpty()
         && episodes.getLast().getKind() == kind
         && startMillis - episodes.getLast().getEndMillis() <= MERGE_GAP_MILLIS) {

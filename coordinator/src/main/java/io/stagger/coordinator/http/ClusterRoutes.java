@@ -75,7 +75,8 @@ final class ClusterRoutes {
         info.getMemoryBytes(),
         worker.getBlockCount(),
         worker.getBlockBytes(),
-        worker.getFreeDiskBytes());
+        worker.getFreeDiskBytes(),
+        worker.getExclusionReason().isEmpty() ? null : worker.getExclusionReason());
   }
 
   private static DatasetStatus convertDataset(DatasetView dataset) {

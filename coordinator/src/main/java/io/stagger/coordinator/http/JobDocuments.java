@@ -177,7 +177,11 @@ final class JobDocuments {
   private static JobStatus.Straggler convertStraggler(Straggler worker) {
     long slowMillis = worker.getSlowMillis();
     long productiveMillis =
-        slowMillis + worker.getPausedMillis() + worker.getLostMillis() - worker.getMissedMillis();
+        slowMillis
+            + worker.getPausedMillis()
+            + worker.getLostMillis()
+            + worker.getExcludedMillis()
+            - worker.getMissedMillis();
     return new JobStatus.Straggler(
         worker.getNodeId(),
         slowMillis / 1e3,
@@ -186,6 +190,7 @@ final class JobDocuments {
             : Math.round(10.0 * slowMillis / Math.max(1, productiveMillis)) / 10.0,
         worker.getPausedMillis() / 1e3,
         worker.getLostMillis() / 1e3,
+        worker.getExcludedMillis() / 1e3,
         Math.round(worker.getDelayMillis()) / 1e3);
   }
 

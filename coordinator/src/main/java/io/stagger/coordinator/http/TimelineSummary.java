@@ -37,7 +37,10 @@ record TimelineSummary(
       double waitSeconds,
       double discardedSeconds) {}
 
-  /** A time in which a worker was {@code slow}, {@code paused} or {@code lost}. */
+  /**
+   * A time in which a worker was {@code slow}, {@code paused}, {@code excluded}, {@code lost} or
+   * {@code unreported}.
+   */
   record Interval(String kind, double startSeconds, double endSeconds) {}
 
   record Reassignment(double seconds, int partition, String from, String to) {}

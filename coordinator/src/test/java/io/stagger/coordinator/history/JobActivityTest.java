@@ -65,6 +65,58 @@ class JobActivityTest {
   }
 
   @Test
+  void theTotalsOfALostWorkerAreConsistentBetweenTwoWindows() {
+    startJob(8);
+    runSeconds(2, index -> new Load(1, index == 2 ? 2 : 1));
+    records.set(2, records.get(2).toBuilder().setUp(false).build());
+
+    activity.getDetector().observeWorkers(records, _ -> false, nowMillis + 400);
+
+    Straggler straggler = listStragglers().getFirst();
+    assertThat(straggler.getMissedMillis())
+        .isEqualTo(straggler.getSlowMillis() / 2 + straggler.getLostMillis());
+  }
+
+  @Test
+  void theLiveSummaryFallsWhenAnAttemptStartsFromAnEarlierCheckpoint() {
+    startJob(2);
+    activity.recordReport("w0", createProgressReport(0, 30), nowMillis);
+    JobRecord.Builder restarted = job.toBuilder();
+    restarted.getStagesBuilder(0).getAttemptBuilder().getAssignmentBuilder().setAttemptId(1);
+    activity.addAttempt(JobStage.getLastStage(restarted.build()));
+
+    activity.recordReport("w0", createProgressReport(1, 12), nowMillis);
+    activity.recordReport("w1", createProgressReport(0, 31), nowMillis);
+
+    assertThat(activity.getLiveSummary().getRounds()).isEqualTo(12);
+  }
+
+  private static AttemptReport createProgressReport(long attemptId, int roundCount) {
+    AttemptReport.Builder report = AttemptReport.newBuilder().setAttemptId(attemptId);
+    report
+        .getProgressBuilder()
+        .getSummaryBuilder()
+        .setRounds(roundCount)
+        .setGlobalRounds(roundCount);
+    return report.build();
+  }
+
+  @Test
+  void newLeaderMarksTheTimeWithoutReports() {
+    startJob(2);
+    runSeconds(2, _ -> new Load(1, 1));
+    JobRecord stored = job.toBuilder().setTimeline(activity.buildHistory().getTimeline()).build();
+
+    activity = new JobActivity(stored, nowMillis + 9_000);
+
+    assertThat(activity.buildTimeline().getWorkers(0).getEpisodesList())
+        .extracting(episode ->
+            episode.getKind() + " " + (episode.getEndMillis() - episode.getStartMillis()))
+        .containsExactly("EPISODE_KIND_UNREPORTED 9000");
+    assertThat(listStragglers()).isEmpty();
+  }
+
+  @Test
   void dropsTheWaitReasonOfALostWorker() {
     startJob(8);
     reports.get(2).setWaitReason("Cannot read block");

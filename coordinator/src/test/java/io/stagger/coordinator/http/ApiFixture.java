@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP ports of a leader and a follower, in front of a fake cluster. */
 final class ApiFixture implements AutoCloseable {
@@ -25,6 +26,7 @@ final class ApiFixture implements AutoCloseable {
   final ApiServer leader;
   final ApiServer follower;
   final ClusterCredentials credentials;
+  volatile @Nullable String leaderNodeId = "coordinator-1";
 
   ApiFixture(Path directory) throws IOException {
     credentials = ClusterCredentials.generate(Files.createDirectories(directory), List.of());
@@ -42,8 +44,11 @@ final class ApiFixture implements AutoCloseable {
   }
 
   private ApiServer startServer(String nodeId, FakeClusterService backend) throws IOException {
-    var status = new RaftStatus(true, nodeId.equals("coordinator-1"), "coordinator-1", 3, 17);
-    var coordinator = new LocalCoordinator(nodeId, config.coordinators(), () -> status);
+    var coordinator =
+        new LocalCoordinator(
+            nodeId,
+            config.coordinators(),
+            () -> new RaftStatus(true, nodeId.equals(leaderNodeId), leaderNodeId, 3, 17));
     return new ApiServer(
         new InetSocketAddress(
             InetAddress.getLoopbackAddress(), config.coordinators().get(nodeId).getPort()),

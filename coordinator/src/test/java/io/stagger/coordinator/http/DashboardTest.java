@@ -170,6 +170,46 @@ class DashboardTest {
   }
 
   @Test
+  void pageWithoutALeaderShowsTheCoordinators() {
+    api.leaderNodeId = null;
+    api.leader.close();
+
+    browser.get(api.followerUrl + "/#token=" + api.config.token());
+
+    waitForText("#notice", "no leader");
+    waitForText("#coordinators", "coordinator-1 DOWN");
+  }
+
+  @Test
+  void linkWithATruncatedTokenAsksForTheToken() {
+    browser.get(api.leaderUrl + "/#token=abc%E2%80%A6");
+
+    waitForText("#sign-in", "API token");
+  }
+
+  @Test
+  void curveShowsTheErrorEstimateAlthoughAnotherMetricChangedFirst() {
+    addJob("pagerank", "/data/links");
+    var timeline = JobTimeline.newBuilder();
+    for (int round = 1; round <= 4; round++) {
+      JobSummary.Builder summary = timeline.addSamplesBuilder().getSummaryBuilder();
+      summary
+          .setRounds(round)
+          .putMetrics("exchanges", round)
+          .putMetrics("errorEstimate", round < 3 ? 1 : 0.1);
+    }
+    api.service.timeline = timeline.clone().removeSamples(3).removeSamples(2).build();
+    browser.get(api.leaderUrl + "/#token=" + api.config.token());
+    waitForText("#metric", "exchanges");
+
+    api.service.timeline = timeline.build();
+
+    waitForText("#metric", "errorEstimate");
+    assertThat(browser.findElement(By.id("metric")).getDomProperty("value"))
+        .isEqualTo("errorEstimate");
+  }
+
+  @Test
   void highlightsStragglersAmongAThousandWorkers() throws IOException {
     addJob("pagerank", "/data/links");
     api.service.jobs.replaceAll(job ->

@@ -2,8 +2,10 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.coordinator.proto.Straggler;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import io.stagger.transport.proto.JobSpec;
@@ -88,6 +90,22 @@ class DegradedWorkerScenarioTest extends ShortageScenario {
     assertThat(listExcluded()).isEmpty();
     awaitEnd(jobId);
     kMeans.checkFinalResult(client.readRound(jobId, false));
+  }
+
+  @Test
+  void anExcludedWorkerShowsInTheClusterAndAmongTheStragglers() {
+    startClusterFor(Job.KMEANS, WORKER_COUNT, WORKER_COUNT);
+    startFault(Fault.SLOW_LINK, getWorker(VICTIM));
+    runJob(Job.KMEANS);
+
+    assertThat(awaitEnd(submitJob(createSpec(Job.KMEANS))).getStragglersList())
+        .filteredOn(straggler -> straggler.getExcludedMillis() > 0)
+        .extracting(Straggler::getNodeId)
+        .containsExactly("worker-" + VICTIM);
+    assertThat(client.call(ClusterService::getCluster).getWorkersList())
+        .filteredOn(worker -> !worker.getExclusionReason().isEmpty())
+        .extracting(worker -> worker.getInfo().getNodeId())
+        .containsExactly("worker-" + VICTIM);
   }
 
   @Test

@@ -84,6 +84,19 @@ class ElectionTimerScenarioTest extends EphemeralScenario {
     assertDeadlineExceeded(jobId);
   }
 
+  @Test
+  void aWorkerThatANewLeaderShowsAsDownCanBeRemoved() {
+    startCluster(3, LARGE_MEMORY_BYTES);
+    cluster.listCoordinators().forEach(NodeSlot::losePower);
+    cluster.listWorkers().getFirst().getProcess().pause();
+    runWithElections(Duration.ofSeconds(4), 1);
+    assertThat(getState().getWorkers().getWorker("worker-0").getUp()).isTrue();
+
+    client.call(service -> service.removeWorker("worker-0").thenApply(_ -> "worker-0"));
+
+    assertThat(listWorkerIds()).containsExactly("worker-1", "worker-2");
+  }
+
   private String submitSlowJob(int hostCount, Duration deadline) {
     startCluster(hostCount, LARGE_MEMORY_BYTES);
     importDataset(workload.createSpec());

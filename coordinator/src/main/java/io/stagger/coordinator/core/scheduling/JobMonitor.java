@@ -18,10 +18,12 @@ import io.stagger.transport.proto.Heartbeat;
 import io.stagger.transport.proto.WorkerInfo;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Routes workers' reports to the activity of their jobs, and stores each job's history. */
@@ -41,6 +43,8 @@ public final class JobMonitor {
 
   private final Map<String, String> waitReasons = new HashMap<>();
 
+  private final Set<WorkerInfo> excludedWorkers = new HashSet<>();
+
   /** For each job whose final history is not stored yet, when to store it next. */
   private final Map<String, Long> storeNanosByJob = new LinkedHashMap<>();
 
@@ -53,6 +57,7 @@ public final class JobMonitor {
   /** Notes the attempts that have started, and forgets the previous pass's wait reasons. */
   public void beginReconciliation() {
     waitReasons.clear();
+    excludedWorkers.clear();
     for (JobStage stage : jobs.listRunningStages()) {
       String jobId = stage.job().getId();
       if (jobIdsByAttempt.put(stage.getAttemptId(), jobId) == null) {
@@ -131,6 +136,25 @@ public final class JobMonitor {
               .formatted(job.getId()));
     }
     return getActivity(job.getId()).buildTimeline();
+  }
+
+  /** Notes that {@code job} may use only {@code selected} of the {@code responsive} workers. */
+  void recordSelection(JobRecord job, List<WorkerInfo> responsive, List<WorkerInfo> selected) {
+    Set<WorkerInfo> excluded = new HashSet<>();
+    if (selected.size() < responsive.size()) {
+      excluded.addAll(responsive);
+      selected.forEach(excluded::remove);
+    }
+    excludedWorkers.addAll(excluded);
+    JobActivity activity = activities.get(job.getId());
+    if (activity != null) {
+      activity.getDetector().setExcludedWorkers(excluded);
+    }
+  }
+
+  /** Returns whether an active job runs without {@code worker}, although that answers. */
+  public boolean isExcluded(WorkerInfo worker) {
+    return excludedWorkers.contains(worker);
   }
 
   void setWaitReason(String jobId, String reason) {

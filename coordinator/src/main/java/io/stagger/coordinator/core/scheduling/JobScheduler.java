@@ -121,8 +121,9 @@ public final class JobScheduler {
             LogEntry.newBuilder().setAdmitResult(job.getId()));
       }
       if (!aborter.getRecomputations().tryCancel(job)) {
-        advanceJob(
-            job, attempts.applyExclusions(job, responsive), isQueued ? earlierJobCount++ : 0);
+        List<WorkerInfo> selected = attempts.applyExclusions(job, responsive);
+        monitor.recordSelection(job, responsive, selected);
+        advanceJob(job, selected, isQueued ? earlierJobCount++ : 0);
       }
     }
   }
