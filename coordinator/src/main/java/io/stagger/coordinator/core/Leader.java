@@ -329,7 +329,8 @@ public final class Leader {
       timers.onTick();
       cuts.onTick();
       monitor.onTick();
-      long requiredFreeBytes = scheduler.computeRequiredFreeBytes();
+      long requiredFreeBytes =
+          Math.max(scheduler.computeRequiredFreeBytes(), leases.computeRequiredFreeBytes());
       repair.onTick(/* hasDiskShortage= */ requiredFreeBytes > 0);
       surplusCopies.onTick(requiredFreeBytes);
       leases.onTick();

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies beyond two yield their space to a blocked job, and their deletion leaves two intact. */
 class SurplusCopyScenarioTest extends ShortageScenario {
@@ -47,9 +46,6 @@ class SurplusCopyScenarioTest extends ShortageScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a failed upload reports no shortage",
-      withExceptions = AssertionError.class)
   void surplusCopiesYieldTheirSpaceToAnUpload() {
     createSurplusCopies();
     cluster.listWorkers().forEach(worker -> setFreeBytes(worker, 0));
