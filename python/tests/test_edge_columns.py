@@ -62,13 +62,37 @@ def test_pairs_may_be_numpy_dates():
     assert ranks["id"].tolist() == [second, first]
 
 
-@pytest.mark.parametrize("name", ["child", "id"])
+@pytest.mark.parametrize("name", ["child", "id", "node_idx", "page_index", "row"])
 @pytest.mark.parametrize("convert", [pd.DataFrame, pa.Table.from_pandas])
 def test_a_unique_index_of_sources_needs_columns(name, convert):
     tree = pd.DataFrame({name: [1, 2, 3], "parent": [0, 0, 1], "depth": [1, 1, 2]})
 
     with pytest.raises(stagger.StaggerError, match="columns="):
         stagger.pagerank(convert(tree.set_index(name)))
+
+
+def test_vertices_with_text_in_an_unnamed_index_are_refused():
+    pages = pd.DataFrame({"title": ["Home", "Shop"]}, index=["a.org", "d.org"])
+
+    with pytest.raises(stagger.StaggerError, match="may be in the unnamed index"):
+        stagger.pagerank([("a.org", "b.org")], vertices=pages)
+
+
+def test_vertices_may_keep_the_row_numbers_of_a_selection():
+    pages = pd.DataFrame({"url": ["c.org", "d.org"]}, index=[7, 3])
+
+    ranks = stagger.pagerank([("a.org", "b.org")], vertices=pages)
+
+    assert sorted(ranks["id"]) == ["a.org", "b.org", "c.org", "d.org"]
+
+
+@pytest.mark.parametrize(
+    ("teleport", "message"),
+    [(["13", "25"], "must map ids to numbers"), ([("1", 1), ("2", 1), ("1", 2)], "2 rows for id 1")],
+)
+def test_teleport_needs_one_number_for_each_id(teleport, message):
+    with pytest.raises(stagger.StaggerError, match=message):
+        stagger.pagerank([("1", "2"), ("2", "13"), ("13", "25")], teleport=teleport)
 
 
 def test_one_id_column_may_have_fractions_beside_integer_weights():

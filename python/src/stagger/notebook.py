@@ -24,6 +24,7 @@ from stagger.locations import Location
 from stagger.outputs import concatenate_parts, convert_parquet_table
 from stagger.status import JobStatus
 from stagger.tables import (
+    add_unnamed_index,
     convert_column,
     convert_like,
     convert_table,
@@ -245,13 +246,19 @@ def _create_workspace(
 def _convert_side_input(name: str, value: Any) -> IdTable:
     has_value = name != "vertices"
     if is_table(value):
-        return create_id_table(convert_table(open_table(value, name), name), has_value=has_value)
+        table = open_table(value, name)
+        ids = create_id_table(convert_table(table, name), has_value=has_value)
+        # Without a value, the engine can tell only by the index that its one column has no ids.
+        return ids if has_value else IdTable(add_unnamed_index(ids.table, table), ids.id_names)
     if not has_value:
         return IdTable(pa.table({"id": convert_column(value, name)}), ["id"])
     with translate_conversion_errors(f"{name} must map ids to numbers"):
-        value = dict(value)
-        numbers = np.fromiter(value.values(), np.float64)
-    return IdTable(pa.table({"id": convert_column(value, name), "value": numbers}), ["id"])
+        pairs = list(value.items() if hasattr(value, "items") else value)
+        if any(isinstance(pair, str | bytes) for pair in pairs):
+            raise ValueError("it is a list of ids; pass dict.fromkeys(ids, 1) for equal numbers")
+        numbers = np.fromiter((number for _, number in pairs), np.float64)
+    id_column = convert_column([key for key, _ in pairs], name)
+    return IdTable(pa.table({"id": id_column, "value": numbers}), ["id"])
 
 
 def _resolve_edge_columns(table: Any, cluster: Location | None, *, is_weighted: bool) -> list[str]:

@@ -15,7 +15,7 @@ import pyarrow as pa
 from stagger.errors import StaggerError
 
 EDGE_WORDS = re.compile(r"source|src|from|start|target|tgt|dst|dest|weight|(?<![a-z])(to|end)")
-ROW_WORDS = re.compile(r"(?<![a-z])(edge|row|index|idx)(?![a-z])|edgeid|rowid")
+ROW_LABEL = re.compile(r"index|edge|(edge|row)[ _-]?(id|idx|index|no|number)")
 
 
 def is_table(value: Any) -> bool:
@@ -93,7 +93,17 @@ def drop_row_labels(table: Any, column_count: int) -> Any:
 
 def _names_rows(names: list[Any]) -> bool:
     """Unique values are no evidence, since the sources of a tree are unique too."""
-    return bool(ROW_WORDS.search(str(names).lower()))
+    return len(names) == 1 and bool(ROW_LABEL.fullmatch(str(names[0]).lower()))
+
+
+def add_unnamed_index(table: Any, model: Any) -> Any:
+    """Append the unnamed index levels of `model` to the Arrow `table`, as `to_parquet` does."""
+    if isinstance(model, pd.DataFrame) and not isinstance(model.index, pd.RangeIndex):
+        for level, name in enumerate(model.index.names):
+            if name is None:
+                column = convert_column(model.index.get_level_values(level), "the index")
+                table = table.append_column(f"__index_level_{level}__", column)
+    return table
 
 
 def parse_labels(table: Any, columns: str | Iterable[Any]) -> list[Any]:
