@@ -66,6 +66,9 @@ class Workspace:
             link = directory / f"{index:09}{suffixes[0] if suffixes else ''}"
             link.symlink_to(Path(path).resolve())
             self._descriptions[str(link)] = path
+        # With a count, the command uploads the files although a machine is down.
+        if self.options.get("file_count") is None and all(map(os.path.isfile, locations)):
+            self.options["file_count"] = len(locations)
 
     def add_table(self, option: str, table: Any, description: str) -> None:
         """Write an Arrow table as Parquet, with its names, types and metadata."""

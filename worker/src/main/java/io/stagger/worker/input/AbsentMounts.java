@@ -14,6 +14,11 @@ record AbsentMounts(StageAssignment assignment) {
     return !findSharing(path).orElse(true) || !findSharing(path.normalize()).orElse(true);
   }
 
+  /** Returns whether every absent host has a member's file system at {@code path}. */
+  boolean hasSharedMount(Path path) {
+    return findSharing(path).orElse(false);
+  }
+
   /**
    * Returns whether every absent host sees the members' files at {@code root}, which resolves to
    * {@code realRoot} on the members. A link on a machine's own disk may differ on another machine.
@@ -21,7 +26,7 @@ record AbsentMounts(StageAssignment assignment) {
   boolean isShared(Path root, Path realRoot) {
     return assignment.getAbsentHostsCount() == 0
         || (!mayHaveOwnFiles(root)
-            && findSharing(realRoot).orElse(false)
+            && hasSharedMount(realRoot)
             && assignment.getSharingByPathMap().entrySet().stream()
                 .filter(entry -> Path.of(entry.getKey()).startsWith(realRoot))
                 .allMatch(Map.Entry::getValue));

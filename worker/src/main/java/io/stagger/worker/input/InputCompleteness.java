@@ -285,10 +285,7 @@ record InputCompleteness(
     }
     String message =
         location + " does not exist on any worker, or is outside the workers' allowed roots";
-    if (HostLister.isLocalPath(spec)
-        && !isHint()
-        && (new AbsentMounts(assignment).mayHaveOwnFiles(Path.of(location))
-            || mayHaveForbiddenShardsOnAbsentHosts())) {
+    if (HostLister.isLocalPath(spec) && !isHint() && mayHaveShardsOnAbsentHosts()) {
       message +=
           "; %s, since %s; pass --upload always if the client has all files"
               .formatted(ShardNames.MISSING_SHARDS_TEXT, ShardNames.ABSENT_HOLDER_TEXT);
@@ -298,11 +295,17 @@ record InputCompleteness(
         : new StaggerException(ErrorCode.PATH_NOT_VISIBLE, message);
   }
 
-  /** No mounts are recorded outside the allowed roots, so one host's own disk must raise doubt. */
-  private boolean mayHaveForbiddenShardsOnAbsentHosts() {
-    return assignment.getAbsentHostsCount() > 0
-        && !input.getForbiddingHost().isEmpty()
-        && !input.getIsForbiddenShared();
+  /**
+   * An absent host may have any path that it is not known to share with the members, and the client
+   * may run on it. No mounts are recorded outside the allowed roots.
+   */
+  private boolean mayHaveShardsOnAbsentHosts() {
+    var mounts = new AbsentMounts(assignment);
+    Path path = Path.of(spec.getLocation());
+    return mounts.mayHaveOwnFiles(path)
+        || (assignment.getAbsentHostsCount() > 0
+            && !input.getIsForbiddenShared()
+            && !(input.getForbiddingHost().isEmpty() && mounts.hasSharedMount(path)));
   }
 
   /** It does not suggest the listed count, which would certify a loss. */

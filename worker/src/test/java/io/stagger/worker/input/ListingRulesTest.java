@@ -433,6 +433,20 @@ class ListingRulesTest {
                 == needsHost);
   }
 
+  /** The client may run on the absent host, which has no mounts on record outside its roots. */
+  @Test
+  void aLocationOutsideAllAllowedRootsMayHaveShardsOnAnAbsentHost() {
+    ListingRules all = createRules("host-2");
+    var rules =
+        new ListingRules(
+            all.assignment().toBuilder().clearSharingByPath().build(), all.specs(), all.hosts());
+    Listing missing =
+        Listing.newBuilder().addInputs(ListedInput.newBuilder().addMissingHosts("host-1")).build();
+
+    assertThatThrownBy(() -> rules.validateListing(missing))
+        .hasMessageContaining(ShardNames.ABSENT_HOLDER_TEXT);
+  }
+
   private static Listing createForbiddenListing(long identity) {
     return Listing.newBuilder()
         .addInputs(
