@@ -16,21 +16,26 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the {@link CutTable} current. A link is <em>suspected</em> when an attempt or a copy gets
  * no answer over it, and is then probed. If that fails, a {@link CutSurvey} finds the cut. A cut is
- * probed for as long as it is recorded. See journal/network-cuts.md.
+ * probed for as long as it is recorded, and shrinks or ends as its links heal. See
+ * journal/network-cuts.md.
  */
 public final class CutDetector {
   /** These bound the handshakes on an overloaded cluster, where many links are silent. */
@@ -44,8 +49,19 @@ public final class CutDetector {
   /** Workers return only after this long without a failed probe, since a cut may flap. */
   private static final long HEALING_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** Only an attempt tests a cut that accepts connections, at the cost of being blocked again. */
-  private static final long RETENTION_NANOS = Duration.ofMinutes(10).toNanos();
+  /** What the checks of one recorded cut have found. */
+  private static final class CheckState {
+    private long failureNanos;
+
+    /** Both are probed again in the next check. */
+    private @Nullable Link failedLink;
+
+    private @Nullable Link healedLink;
+
+    CheckState(long nowNanos) {
+      failureNanos = nowNanos;
+    }
+  }
 
   private final Term term;
   private final RandomGenerator random;
@@ -55,7 +71,8 @@ public final class CutDetector {
   /** The links that were suspected since the last batch of probes has started. */
   private final SequencedSet<Link> suspects = new LinkedHashSet<>();
 
-  private final Map<Cut, Long> failureNanosByCut = new HashMap<>();
+  private final Map<Cut, CheckState> checkStatesByCut = new HashMap<>();
+  private final Map<WorkerInfo, Long> checkTicksByWorker = new HashMap<>();
   private boolean isInvestigating;
   private long tickCount;
 
@@ -96,7 +113,8 @@ public final class CutDetector {
                     .setTarget(CutSide.newBuilder().addIncarnations(link.target().getIncarnation()))
                     .setAcceptsConnections(true)
                     .build())
-            .toList());
+            .toList(),
+        List.of());
   }
 
   public void onTick() {
@@ -105,7 +123,8 @@ public final class CutDetector {
       probeSuspects();
     }
     if (++tickCount % TICKS_PER_CHECK == 0) {
-      failureNanosByCut.keySet().retainAll(Set.copyOf(cuts.listCuts()));
+      checkStatesByCut.keySet().retainAll(Set.copyOf(cuts.listCuts()));
+      checkTicksByWorker.keySet().removeIf(worker -> !prober.isOnTime(worker));
       cuts.listCuts().forEach(this::checkCut);
     }
   }
@@ -146,19 +165,24 @@ public final class CutDetector {
           && surveys.size() < MAX_SURVEYS
           && Collections.disjoint(ends, linkEnds)) {
         ends.addAll(linkEnds);
-        surveys.add(new CutSurvey(link, workers));
+        surveys.add(new CutSurvey(link, workers, List.of()));
       }
     });
     if (surveys.isEmpty()) {
       isInvestigating = false;
     } else {
-      prober.probeLinks(
-          surveys.stream().flatMap(survey -> survey.listAdjacentLinks().stream()).toList(),
-          adjacent -> confirmSides(surveys, adjacent));
+      runSurveys(surveys, found -> proposeCuts(found, List.of()));
     }
   }
 
-  private void confirmSides(List<CutSurvey> surveys, Map<Link, Boolean> adjacent) {
+  private void runSurveys(List<CutSurvey> surveys, Consumer<List<Cut>> onCuts) {
+    prober.probeLinks(
+        surveys.stream().flatMap(survey -> survey.listAdjacentLinks().stream()).toList(),
+        adjacent -> confirmSides(surveys, adjacent, onCuts));
+  }
+
+  private void confirmSides(
+      List<CutSurvey> surveys, Map<Link, Boolean> adjacent, Consumer<List<Cut>> onCuts) {
     prober.probeLinks(
         surveys.stream().flatMap(survey -> survey.listCrossingLinks(adjacent).stream()).toList(),
         crossing -> {
@@ -173,45 +197,87 @@ public final class CutDetector {
               found.add(cut);
             }
           }
-          proposeCuts(found);
+          onCuts.accept(found);
         });
   }
 
-  private void proposeCuts(List<Cut> found) {
-    if (!found.isEmpty()) {
+  private void proposeCuts(List<Cut> found, List<Cut> replaced) {
+    if (!found.equals(replaced) && !found.isEmpty()) {
       term.proposeDecision(
           "recording that "
               + found.stream()
                   .map(cut -> describeCut(cut, "cannot reach"))
-                  .collect(Collectors.joining(", and ")),
-          LogEntry.newBuilder().setUpdateCuts(CutUpdate.newBuilder().addAllAdded(found)));
+                  .collect(Collectors.joining(", and "))
+              + (replaced.isEmpty() ? "" : ", in place of a wider cut"),
+          LogEntry.newBuilder()
+              .setUpdateCuts(CutUpdate.newBuilder().addAllAdded(found).addAllRemoved(replaced)));
     }
   }
 
   private void checkCut(Cut cut) {
     long nowNanos = term.getLoop().nanoTime();
-    long ageNanos = nowNanos - failureNanosByCut.computeIfAbsent(cut, _ -> nowNanos);
-    if (ageNanos >= (cut.getAcceptsConnections() ? RETENTION_NANOS : HEALING_NANOS)) {
+    CheckState state = checkStatesByCut.computeIfAbsent(cut, _ -> new CheckState(nowNanos));
+    if (nowNanos - state.failureNanos >= HEALING_NANOS) {
       term.proposeDecision(
           "assuming that " + describeCut(cut, "can reach") + " again",
           LogEntry.newBuilder().setUpdateCuts(CutUpdate.newBuilder().addRemoved(cut)));
-    } else if (!cut.getAcceptsConnections()) {
-      prober.probeLinks(
-          sampleLinks(cut),
-          results -> {
-            if (results.containsValue(false)) {
-              failureNanosByCut.put(cut, nowNanos);
-            }
-          });
+      return;
+    }
+    List<Link> links = new ArrayList<>(sampleLinks(cut));
+    Consumer<Map<Link, Boolean>> recordFailure =
+        results -> {
+          if (results.containsValue(false)) {
+            state.failureNanos = nowNanos;
+          }
+        };
+    if (cut.getAcceptsConnections()) {
+      links.addAll(links.stream().map(Link::reverse).toList());
+      prober.probeDelivery(links, recordFailure);
+    } else {
+      Stream.of(state.failedLink, state.healedLink).filter(Objects::nonNull).forEach(links::add);
+      prober.probeLinks(links, recordFailure.andThen(results -> narrowCut(cut, state, results)));
     }
   }
 
+  /** Surveys {@code cut} again if one of its links has connected twice, while another fails. */
+  private void narrowCut(Cut cut, CheckState state, Map<Link, Boolean> results) {
+    Link healedLink = state.healedLink;
+    Link failedLink = findLink(results, false);
+    state.failedLink = failedLink;
+    state.healedLink = findLink(results, true);
+    if (healedLink != null
+        && results.getOrDefault(healedLink, false)
+        && failedLink != null
+        && !isInvestigating) {
+      isInvestigating = true;
+      runSurveys(
+          List.of(new CutSurvey(failedLink, listShuffledWorkers(), List.of(healedLink))),
+          found -> proposeCuts(found, List.of(cut)));
+    }
+  }
+
+  private static @Nullable Link findLink(Map<Link, Boolean> results, boolean isConnected) {
+    return results.entrySet().stream()
+        .filter(result -> result.getValue() == isConnected)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Takes the workers in turn, so one that has joined a side without a probe is next. */
   private List<Link> sampleLinks(Cut cut) {
     List<WorkerInfo> workers = listShuffledWorkers();
-    return Link.pairWorkers(
-        CutTable.selectSide(cut.getSource(), workers),
-        CutTable.selectSide(cut.getTarget(), workers),
-        CHECKED_LINK_COUNT);
+    workers.sort(Comparator.comparing(worker -> checkTicksByWorker.getOrDefault(worker, 0L)));
+    List<Link> links =
+        Link.pairWorkers(
+            CutTable.selectSide(cut.getSource(), workers),
+            CutTable.selectSide(cut.getTarget(), workers),
+            CHECKED_LINK_COUNT);
+    for (Link link : links) {
+      checkTicksByWorker.put(link.source(), tickCount);
+      checkTicksByWorker.put(link.target(), tickCount);
+    }
+    return links;
   }
 
   private List<WorkerInfo> listShuffledWorkers() {

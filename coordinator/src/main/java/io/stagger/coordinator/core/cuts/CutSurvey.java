@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * worker, a pair of hosts and a pair of racks alike, whether or not they are failure domains.
  *
  * @param workers those that answer the leader, in random order
+ * @param healedLinks links across an earlier cut that connect again, and may refute the sides
  */
-record CutSurvey(Link broken, List<WorkerInfo> workers) {
+record CutSurvey(Link broken, List<WorkerInfo> workers, List<Link> healedLinks) {
   /** Lists the links from the broken one's source, and to its target. */
   List<Link> listAdjacentLinks() {
     return workers.stream()
@@ -40,6 +41,9 @@ record CutSurvey(Link broken, List<WorkerInfo> workers) {
     List<Link> links =
         new ArrayList<>(
             Link.pairWorkers(sources, targets, Math.max(sources.size(), targets.size())));
+    healedLinks.stream()
+        .filter(link -> sources.contains(link.source()) && targets.contains(link.target()))
+        .forEach(links::add);
     links.add(broken);
     return links;
   }

@@ -4,6 +4,7 @@ import io.stagger.coordinator.core.membership.WorkerDepartures;
 import io.stagger.coordinator.core.membership.WorkerSessions;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.BlockTable;
+import io.stagger.coordinator.metadata.CutTable;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.coordinator.proto.ReplicaUpdate;
 import io.stagger.coordinator.proto.ReplicaUpdates;
@@ -329,10 +330,9 @@ public final class RepairScheduler {
     }
     Set<String> usedDomains = blocks.listSchedulableDomains(block);
     int expectedCopyCount = countExpectedCopies(block, usedDomains);
-    List<WorkerInfo> holders = blocks.listLiveHolders(block);
     Optional<Long> maxFreeBytes =
         targets.stream()
-            .filter(worker -> term.getState().getCuts().canReachAny(worker, holders))
+            .filter(createCutFilter(block, targets))
             .filter(worker -> !usedDomains.contains(worker.getFailureDomain()))
             .findFirst()
             .map(this::getFreeBytes);
@@ -349,6 +349,29 @@ public final class RepairScheduler {
         && maxFreeBytes.orElse(0L) > blocks.getLength(block);
   }
 
+  /**
+   * Accepts the targets that no recorded cut separates from the holders. A record may be outdated,
+   * so a block that is not durable and has no such target tries the others. It takes only idle
+   * ones, since a copy that cannot succeed must not delay those that can.
+   */
+  private Predicate<WorkerInfo> createCutFilter(BlockId block, List<WorkerInfo> targets) {
+    CutTable cuts = term.getState().getCuts();
+    List<WorkerInfo> holders = blocks.listLiveHolders(block);
+    Predicate<WorkerInfo> isReachable = worker -> cuts.canReachAny(worker, holders);
+    Set<String> usedDomains = blocks.listSchedulableDomains(block);
+    if (cuts.listCuts().isEmpty()
+        || usedDomains.size() >= BlockClient.DURABLE_COPY_COUNT
+        || targets.stream()
+            .filter(worker -> !usedDomains.contains(worker.getFailureDomain()))
+            .filter(worker -> getFreeBytes(worker) > blocks.getLength(block))
+            .anyMatch(isReachable)) {
+      return isReachable;
+    }
+    Set<WorkerInfo> busyTargets = new HashSet<>();
+    runningCopies.values().forEach(copy -> busyTargets.add(copy.target()));
+    return worker -> !busyTargets.contains(worker);
+  }
+
   /** A holder that restarts counts too, unless the block has no safe copy meanwhile. */
   private int countExpectedCopies(BlockId block, Set<String> safeDomains) {
     Set<String> domains = new HashSet<>(safeDomains);
@@ -362,12 +385,12 @@ public final class RepairScheduler {
       RepairQueue.Entry entry, List<WorkerInfo> targets, List<WorkerInfo> freeSlots) {
     Set<String> usedDomains = blocks.listSchedulableDomains(entry.block);
     long length = blocks.getLength(entry.block);
-    List<WorkerInfo> holders = blocks.listLiveHolders(entry.block);
+    Predicate<WorkerInfo> cutFilter = createCutFilter(entry.block, targets);
     Predicate<WorkerInfo> isPossibleTarget =
         worker ->
             !usedDomains.contains(worker.getFailureDomain())
                 && getFreeBytes(worker) > length
-                && term.getState().getCuts().canReachAny(worker, holders);
+                && cutFilter.test(worker);
     if (targets.stream().filter(isPossibleTarget).allMatch(entry.triedTargets::contains)) {
       entry.triedTargets.clear();
     }
