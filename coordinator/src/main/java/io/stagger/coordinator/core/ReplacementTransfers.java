@@ -58,7 +58,9 @@ final class ReplacementTransfers {
         if (!holders.isEmpty() && transferringScopes.add(record.getScope())) {
           readManifest(record, holders);
         }
-      } else if (holders.isEmpty() && transferringScopes.add(record.getScope())) {
+      } else if (holders.isEmpty()
+          && replacements.findResult(record.getJobId()) != null
+          && transferringScopes.add(record.getScope())) {
         writeManifest(record);
       }
     }

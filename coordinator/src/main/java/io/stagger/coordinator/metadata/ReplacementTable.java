@@ -14,7 +14,9 @@ import io.stagger.transport.proto.Registration;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,13 +101,24 @@ public final class ReplacementTable {
 
   /** Call it while the {@code replaced} manifest of {@code jobId} is still referenced. */
   void recordReplacement(String jobId, Manifest replaced) {
+    Set<String> holders = new TreeSet<>(listReplacedHolders(jobId));
+    for (BlockId block : BlockTable.listBlockIds(replaced)) {
+      state.getBlocks().listHolders(block).forEach(held -> holders.add(held.getInfo().getNodeId()));
+    }
     putRecord(
         ReplacementRecord.newBuilder()
             .setJobId(jobId)
             .setScope(state.allocateScope())
             .setPhase(Phase.PHASE_UNSTORED)
             .setPinned(replaced)
+            .addAllReplacedHolders(holders)
             .build());
+  }
+
+  private List<String> listReplacedHolders(String jobId) {
+    return recordsByJobId
+        .getOrDefault(jobId, ReplacementRecord.getDefaultInstance())
+        .getReplacedHoldersList();
   }
 
   void recordManifestBlock(BlockRef block) {
@@ -160,11 +173,20 @@ public final class ReplacementTable {
   /** Removes the records whose result or dataset was deleted or has expired. */
   void removeObsoleteRecords() {
     for (ReplacementRecord record : listRecords()) {
-      if (findResult(record.getJobId()) == null) {
+      if (findResult(record.getJobId()) == null && !guardsReplacedBlocks(record)) {
         recordsByJobId.remove(record.getJobId());
         state.getBlocks().replaceReferences(List.of(record.getPinned()), List.of());
       }
     }
+  }
+
+  /** A worker that is down still has replaced blocks, which restored metadata would serve. */
+  private boolean guardsReplacedBlocks(ReplacementRecord record) {
+    return record.getPhase() == Phase.PHASE_STORED
+        && !state.getBlocks().isLost(getManifestBlock(record).getId())
+        && record.getReplacedHoldersList().stream()
+            .map(state.getWorkers()::findWorker)
+            .anyMatch(holder -> holder != null && !holder.getUp());
   }
 
   private @Nullable ReplacementRecord findRecord(BlockId id) {
@@ -173,9 +195,11 @@ public final class ReplacementTable {
   }
 
   private void putManifestBlock(BlockRef block, Phase phase) {
+    String jobId = JobTable.formatJobId(block.getId().getSequence());
     putRecord(
         ReplacementRecord.newBuilder()
-            .setJobId(JobTable.formatJobId(block.getId().getSequence()))
+            .setJobId(jobId)
+            .addAllReplacedHolders(listReplacedHolders(jobId))
             .setScope(block.getId().getScope())
             .setPhase(phase)
             .setPinned(Manifest.newBuilder().addEntries(ManifestEntry.newBuilder().setBlock(block)))

@@ -41,6 +41,21 @@ class RecomputeRestoreScenarioTest extends RecomputeScenario {
   }
 
   @Test
+  void aDeletedRecomputedResultDoesNotReturnWithItsFirstValues() {
+    String jobId = submitJob(workload.createSpec());
+    awaitEnd(jobId);
+    Backup backup = takeBackup();
+    Manifest replaced = getRecord(jobId).getLastRound();
+    recomputeResult(jobId);
+    client.call(service -> service.deleteJob(jobId));
+    simulator.runFor(Duration.ofSeconds(30));
+
+    restoreBackup(backup);
+
+    assertThat(getRecord(jobId).getLastRound()).isNotEqualTo(replaced);
+  }
+
+  @Test
   void aJobThatCompletesAfterTheRestoreKeepsItsOwnResult() {
     String jobId = awaitIteration(workload.createSpec());
     Backup backup = cluster.getConsensus().takeBackup();
@@ -109,10 +124,11 @@ class RecomputeRestoreScenarioTest extends RecomputeScenario {
   void theManifestBlockHasTheCopiesAndTheLifetimeOfItsResult() {
     String jobId = submitJob(workload.createSpec());
     awaitEnd(jobId);
-    recomputeResult(jobId);
+    List<WorkerSlot> holders = recomputeResult(jobId);
     BlockId block = ReplacementTable.getManifestBlock(getReplacement()).getId();
     simulator.runFor(Duration.ofSeconds(10));
     assertThat(cluster.findLeader().getState().getBlocks().listLiveHolders(block)).hasSize(3);
+    restartHolders(holders);
 
     client.call(service -> service.deleteJob(jobId));
 
