@@ -13,6 +13,7 @@ import io.stagger.formats.output.RankTables;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -163,6 +164,17 @@ public final class JobRequest {
 
   boolean hasVertexValues(JobInput values) {
     return vertexValues.containsValue(values);
+  }
+
+  /** Returns whether {@code values} only shorten a PageRank to a tolerance. */
+  boolean isWarmStartHint(JobInput values) {
+    return "pagerank".equals(algorithm)
+        && attachments.isEmpty()
+        && !parameters.containsKey("rounds")
+        && values.equals(vertexValues.get(ReadOptions.WARM_START))
+        && Collections.frequency(vertexValues.values(), values) == 1
+        && !values.equals(input)
+        && !values.equals(vertexList);
   }
 
   Map<String, String> getInputOptions() {

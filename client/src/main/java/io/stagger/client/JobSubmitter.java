@@ -241,6 +241,10 @@ final class JobSubmitter {
             FileAccess.createUnrestricted(), files, options, request.getInputOptions())) {
       ReadOptions.RESULT_TABLE_OPTIONS.forEach(options::putIfAbsent);
     }
+    if (request.isWarmStartHint(input)) {
+      List<InputFile> intact = ResultParts.omitDamagedParts(FileAccess.createUnrestricted(), files);
+      files = intact.isEmpty() ? files : intact;
+    }
     // An input without uploaded files would name the workers' own files at that path.
     if (files.isEmpty()) {
       throw StaggerException.invalidInput(

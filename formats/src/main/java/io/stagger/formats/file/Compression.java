@@ -107,6 +107,19 @@ public enum Compression {
     }
   }
 
+  /** Returns whether the local {@code file} can be decompressed to its end. */
+  public static boolean isIntact(Path file) {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ByteSource stored = (position, target) -> readStoredBytes(file, channel, position, target);
+      ByteBuffer head = ByteBuffer.allocate(FileFormat.MAGIC_BYTES).order(LITTLE_ENDIAN);
+      stored.read(0, head);
+      return head.position() >= Integer.BYTES
+          && detect(file.toString(), head).canDecompress(stored, 0);
+    } catch (IOException e) {
+      throw InputFile.createReadError(file.toString(), e);
+    }
+  }
+
   /** Throws unchecked exceptions, so that a disk error does not pass as corrupt content. */
   private static void readStoredBytes(
       Path file, FileChannel channel, long position, ByteBuffer target) {

@@ -2,11 +2,14 @@ package io.stagger.formats.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.Compression;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.parquet.ParquetFooter;
 import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -14,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Recognizes a side input that selects parts of a job's output, but not its {@code job.json}. */
+/** Recognizes the parts of a job's output among the files of a side input. */
 public final class ResultParts {
   private static final String QUOTES_OPTION = "quotes";
 
@@ -44,6 +47,37 @@ public final class ResultParts {
       tables.add(table);
     }
     return tables.stream().allMatch(table -> isResultTable(files, table));
+  }
+
+  /**
+   * Returns the local {@code parts} without those of a job's output that are truncated or corrupt.
+   * Only a warm start whose missing rows cost time may do so. Blocks.
+   */
+  public static List<InputFile> omitDamagedParts(FileAccess files, List<InputFile> parts) {
+    return parts.stream()
+        .filter(part -> !isDamaged(part) || !isResultTable(files, getParent(part.name())))
+        .toList();
+  }
+
+  /** Returns false for a file that is not named like a part. */
+  private static boolean isDamaged(InputFile part) {
+    String name = Compression.removeSuffix(part.name()).substring(getParent(part.name()).length());
+    if (FileAccess.isS3Location(part.name())
+        || !StagingArea.PART_NAME.matcher("table" + name).matches()) {
+      return false;
+    } else if (Compression.hasSuffix(part.name())) {
+      return !Compression.isIntact(Path.of(part.name()));
+    }
+    try (ByteSource source = part.opener().open()) {
+      if (name.endsWith(".parquet")) {
+        return ParquetFooter.readMetadata(source, part.size(), true).isEmpty();
+      }
+      ByteBuffer lastByte = ByteBuffer.allocate(1);
+      source.read(Math.max(0, part.size() - 1), lastByte);
+      return name.endsWith(".tsv") && part.size() > 0 && lastByte.get(0) != '\n';
+    } catch (IOException e) {
+      throw InputFile.createReadError(part.name(), e);
+    }
   }
 
   /** A local table may be a link out of its output, or the target of a link from elsewhere. */

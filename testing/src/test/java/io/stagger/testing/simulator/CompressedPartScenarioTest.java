@@ -64,6 +64,29 @@ class CompressedPartScenarioTest extends CoordinatorScenario {
         submitJob(workload.createSpec().putVertexValues("warm-start", warmStart)));
   }
 
+  @Test
+  void aWarmStartSkipsACorruptGzipPartWithAnIntactTrailer() throws IOException {
+    Path compressed = writeCompressedPart(Files.readString(part));
+    byte[] bytes = Files.readAllBytes(compressed);
+    Arrays.fill(bytes, bytes.length / 3, bytes.length / 2, (byte) 0);
+    Files.write(compressed, bytes);
+    InputSpec warmStart = InputSpec.newBuilder().setLocation(output.toString()).build();
+
+    assertCompletesCorrectly(
+        submitJob(workload.createSpec().putVertexValues("warm-start", warmStart)));
+  }
+
+  @Test
+  void aWarmStartSkipsATruncatedTextPartWithoutAListOfParts() throws IOException {
+    String text = Files.readString(part);
+    Files.writeString(part, text.substring(0, text.lastIndexOf('\t')));
+    Files.delete(output.resolve("_GENERATION_PARTS"));
+    InputSpec warmStart = InputSpec.newBuilder().setLocation(output.toString()).build();
+
+    assertCompletesCorrectly(
+        submitJob(workload.createSpec().putVertexValues("warm-start", warmStart)));
+  }
+
   private Path writeCompressedPart(String content) throws IOException {
     Path compressed = Path.of(part + ".gz");
     try (var stream = new GZIPOutputStream(Files.newOutputStream(compressed))) {

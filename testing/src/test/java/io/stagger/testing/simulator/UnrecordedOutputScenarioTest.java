@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,16 +56,15 @@ class UnrecordedOutputScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("Only _GENERATION_PARTS records the size of a part.")
   void aWarmStartWithoutAListOfPartsSkipsATruncatedParquetPart() throws IOException {
     exportOnHostPair(0, JOB_JSON);
+    String partList = Files.readString(disks.mountHost("host-0").resolve("out/_GENERATION_PARTS"));
     for (String host : List.of("host-0", "host-1")) {
       Files.delete(disks.mountHost(host).resolve("out/_GENERATION_PARTS"));
     }
-    try (Stream<Path> parts = Files.list(disks.mountHost("host-1").resolve("out/ranks"))) {
-      Path part = parts.min(Path::compareTo).orElseThrow();
-      Files.write(part, Arrays.copyOf(Files.readAllBytes(part), (int) Files.size(part) / 2));
-    }
+    String[] firstLine = partList.split("\t", -1);
+    Path part = disks.mountHost(firstLine[1]).resolve("out").resolve(firstLine[0]);
+    Files.write(part, Arrays.copyOf(Files.readAllBytes(part), (int) Files.size(part) / 2));
     InputSpec warmStart = InputSpec.newBuilder().setLocation(output.toString()).build();
 
     String jobId = submitJob(workload.createSpec().putVertexValues("warm-start", warmStart));

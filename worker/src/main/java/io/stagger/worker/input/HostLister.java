@@ -183,6 +183,9 @@ final class HostLister {
       if (ResultParts.needsResultOptions(files, found, spec.getOptionsMap(), mainOptions)) {
         input.setIsJobOutput(true);
       }
+      if (InputCompleteness.isHint(rules.assignment().getSpec(), spec)) {
+        found = ResultParts.omitDamagedParts(files, found);
+      }
       describeManifests(listing, input);
       input
           .setGlob(namesRankOutput(spec) ? "" : listing.getGlob())
