@@ -74,6 +74,7 @@ public final class Leader {
   private final ConditionWaiters waiters;
   private final OutputDeleter outputDeleter;
   private final LinkChecker linkChecker;
+  private final OutputReportRecorder outputReports;
   private boolean reconcileRequested;
   private boolean hasUnreconciledEntry;
   private boolean stopped;
@@ -94,6 +95,7 @@ public final class Leader {
     waiters = new ConditionWaiters(term.getLoop());
     outputDeleter = new OutputDeleter(term, waiters);
     linkChecker = new LinkChecker(term, waiters);
+    outputReports = new OutputReportRecorder(term);
     domainProbe = new FailureDomainProbe(term, sessions, directives, waiters);
     admission = new Admission(term, sessions);
     repair = new RepairScheduler(term, sessions, departures, random, settings.copyCount());
@@ -188,6 +190,7 @@ public final class Leader {
       case LINK_PROBE_RESULT -> cuts.recordProbeResult(message.getLinkProbeResult());
       case DIRECTORY_REPORT -> outputDeleter.recordReport(sender, message.getDirectoryReport());
       case RESOLVED_PATH -> linkChecker.recordAnswer(sender, message.getResolvedPath());
+      case OUTPUT_REPORT -> outputReports.recordReport(sender, message.getOutputReport());
       case LINK_TEST_RESULT -> degradedWorkers.recordTestResult(message.getLinkTestResult());
       case IS_BUSY -> sessions.recordBusySignal(sender.incarnation());
       case LEADERLESS_WORKER_COUNT -> {}

@@ -28,7 +28,9 @@ final class OutputDeleter {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private record Deletion(
-      DirectoryDeletion request, Map<Long, DirectoryReport.State> statesByIncarnation) {}
+      PublishedOutput output,
+      DirectoryDeletion request,
+      Map<Long, DirectoryReport.State> statesByIncarnation) {}
 
   private final Term term;
   private final ConditionWaiters waiters;
@@ -48,6 +50,7 @@ final class OutputDeleter {
     long requestId = term.getFirstScope() + requestCount++;
     var deletion =
         new Deletion(
+            output,
             DirectoryDeletion.newBuilder()
                 .setRequestId(requestId)
                 .setLocation(match.path())
@@ -87,10 +90,16 @@ final class OutputDeleter {
 
   private void sendRequest(Deletion deletion, Peer worker) {
     boolean isConfirmed = deletion.statesByIncarnation().containsKey(worker.incarnation());
-    term.sendMessage(
-        worker,
-        LeaderMessage.newBuilder()
-            .setDirectoryDeletion(deletion.request().toBuilder().setIsConfirmed(isConfirmed)));
+    PublishedOutput output = deletion.output();
+    DirectoryDeletion.Builder request =
+        deletion.request().toBuilder()
+            .setIsConfirmed(isConfirmed)
+            .addRecordPaths(output.getLocation());
+    String realPath = output.getRealPathsByHostOrDefault(worker.host(), output.getRealPath());
+    if (!realPath.isEmpty()) {
+      request.addRecordPaths(realPath);
+    }
+    term.sendMessage(worker, LeaderMessage.newBuilder().setDirectoryDeletion(request));
   }
 
   private List<WorkerInfo> listPendingWorkers(Deletion deletion) {

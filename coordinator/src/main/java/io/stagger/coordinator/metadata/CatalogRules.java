@@ -33,11 +33,13 @@ public final class CatalogRules {
 
   private final OutputCatalog catalog;
   private final RestoreState restore;
+  private final JobTable jobs;
   private final int metadataVersion;
 
   public CatalogRules(ClusterState state) {
     catalog = state.getOutputs().getCatalog();
     restore = state.getRestore();
+    jobs = state.getJobs();
     metadataVersion = state.getMetadataVersion();
   }
 
@@ -135,8 +137,14 @@ public final class CatalogRules {
     }
   }
 
-  /** Finds no conflict for an entry of metadata version 0. */
+  /** For an entry of metadata version 0, finds only an export that publishes at the same path. */
   public Optional<Conflict> findConflict(JobStage stage, Manifest manifest) {
+    if (manifest.getChecksOutputOrder() && overlapsOtherExport(stage, manifest)) {
+      return Optional.of(
+          new Conflict(
+              Remedy.AWAIT_EXPORT,
+              "waiting for another export to " + stage.job().getSpec().getExport().getLocation()));
+    }
     if (manifest.getHasOutputGeneration() && !hasCapacity(stage, manifest.getOutputPathHash())) {
       return Optional.of(
           new Conflict(
@@ -164,6 +172,16 @@ public final class CatalogRules {
     return manifest.getImportedOutputsList().stream()
         .flatMap(imported -> findImportConflict(stage, imported).stream())
         .findFirst();
+  }
+
+  /** The other export may have named the path through a symbolic link. */
+  private boolean overlapsOtherExport(JobStage stage, Manifest checkpoint) {
+    return jobs.listActiveJobs().stream()
+        .filter(job -> !job.getId().equals(stage.job().getId()))
+        .map(job -> JobStage.getLastStage(job).getRecord().getCheckpoint())
+        .anyMatch(other ->
+            other.getChecksOutputOrder()
+                && other.getOutputPathHash() == checkpoint.getOutputPathHash());
   }
 
   /** A member that has found the recorded generation has checked its {@code job.json} instead. */

@@ -64,7 +64,7 @@ public final class CommitRule {
         .isPresent()) {
       return Verdict.ACCEPTABLE;
     } else if (request.getManifest().getChecksOutputOrder()
-        && state.getOutputs().overlapsOtherExport(stage, request.getManifest(), state.getJobs())) {
+        && state.getOutputs().hasLaterGeneration(stage, request.getManifest())) {
       return Verdict.REJECTED;
     } else if (new CatalogRules(state).findConflict(stage, request.getManifest()).isPresent()) {
       return Verdict.CONFLICTING;

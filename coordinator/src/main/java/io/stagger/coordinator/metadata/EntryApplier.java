@@ -94,6 +94,8 @@ public final class EntryApplier {
         case RECORD_HISTORY ->
             HistoryRetention.recordHistory(state.getJobs(), entry.getRecordHistory());
         case DELETE_OUTPUT -> state.getOutputs().deleteOutput(entry.getDeleteOutput());
+        case REPORT_OUTPUTS ->
+            state.getOutputs().recordReportedOutputs(entry.getReportOutputs().getOutputsList());
         case UPGRADE_METADATA -> {}
         case COMMAND_NOT_SET -> throw new IllegalStateException("log entry has an unknown command");
       }

@@ -54,18 +54,19 @@ public final class JobTermination {
     return summary.build();
   }
 
-  /** Ignores the failure of an export that has committed its record, unless it has lost data. */
+  /** Ignores the failure of an export that has committed its record, unless it can be reverted. */
   void endJob(EndJob command) {
     if (state.getMetadataVersion() == 0
         || command.getState() != JobState.JOB_STATE_FAILED
+        || !state.getOutputs().isRecordedExport(jobs.getJob(command.getJobId()))
         || (state.getMetadataVersion() >= 2
-            && command.getFailure().getKind() == FailureKind.FAILURE_KIND_DATA_LOST)
-        || !state.getOutputs().isRecordedExport(jobs.getJob(command.getJobId()))) {
+            && command.getFailure().getKind() == FailureKind.FAILURE_KIND_DATA_LOST
+            && new RecordedExports(state).tryRevertExport(jobs.getJob(command.getJobId())))) {
       forceEnd(command);
     }
   }
 
-  /** Also fails a recorded export, whose record a restore may have outdated. */
+  /** Also fails a recorded export. */
   void forceEnd(EndJob command) {
     JobRecord job = jobs.getJob(command.getJobId());
     boolean complete = command.getState() == JobState.JOB_STATE_COMPLETE;

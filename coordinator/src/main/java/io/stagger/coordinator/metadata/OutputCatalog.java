@@ -1,6 +1,7 @@
 package io.stagger.coordinator.metadata;
 
 import io.stagger.formats.output.OutputGenerations;
+import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.PublicationAttempt;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.ReplacedGeneration;
@@ -193,6 +194,7 @@ public final class OutputCatalog {
               .clearJobJson()
               .clearEarlierGenerations()
               .clearCentroids()
+              .clearFallback()
               .setIsReceiverAbsent(output.getAbsentHostsList().contains(host))
               .build());
     }
@@ -243,7 +245,7 @@ public final class OutputCatalog {
     if (output.getAttemptsList().stream().anyMatch(attempt -> !attempt.getHasEnded())) {
       activePathHashes.add(output.getPathHash());
     }
-    blocks.replaceReferences(List.of(previous.getCentroids()), List.of(output.getCentroids()));
+    blocks.replaceReferences(listPins(previous), listPins(output));
   }
 
   void putLastOutput(PublishedOutput output) {
@@ -254,7 +256,11 @@ public final class OutputCatalog {
   void removeOutput(PublishedOutput output) {
     removeFromIndexes(output);
     outputsByPathHash.remove(output.getPathHash());
-    blocks.replaceReferences(List.of(output.getCentroids()), List.of());
+    blocks.replaceReferences(listPins(output), List.of());
+  }
+
+  private static List<Manifest> listPins(PublishedOutput output) {
+    return List.of(output.getCentroids(), output.getFallback().getCentroids());
   }
 
   private void removeFromIndexes(PublishedOutput output) {

@@ -96,17 +96,12 @@ public final class OutputTable {
   }
 
   /**
-   * Returns whether another export is publishing at the path of {@code checkpoint}, or has
-   * published a higher generation there. It may have named the path through a symbolic link.
+   * Returns whether another export has published a higher generation at the path of {@code
+   * checkpoint}.
    */
-  boolean overlapsOtherExport(JobStage stage, Manifest checkpoint, JobTable jobs) {
-    long pathHash = checkpoint.getOutputPathHash();
-    return catalog.getOutput(pathHash).getGeneration() > ReservedGenerations.getGeneration(stage)
-        || jobs.listActiveJobs().stream()
-            .filter(job -> !job.getId().equals(stage.job().getId()))
-            .map(job -> JobStage.getLastStage(job).getRecord().getCheckpoint())
-            .anyMatch(
-                other -> other.getChecksOutputOrder() && other.getOutputPathHash() == pathHash);
+  boolean hasLaterGeneration(JobStage stage, Manifest checkpoint) {
+    return catalog.getOutput(checkpoint.getOutputPathHash()).getGeneration()
+        > ReservedGenerations.getGeneration(stage);
   }
 
   /**
@@ -220,13 +215,23 @@ public final class OutputTable {
     PublishedOutput output = catalog.getOutput(pathHash);
     long generation = ReservedGenerations.getGeneration(stage);
     boolean isFinal = request.getKind() == CommitKind.COMMIT_KIND_FINAL;
-    if (isFinal && output.getGeneration() == generation) {
+    if (manifest.getIsOutputRenamed()) {
+      catalog.putOutput(
+          updateAttempts(
+                  output,
+                  attempt ->
+                      attempt.getGeneration() == generation
+                          ? attempt.toBuilder().setIsRenamed(true).build()
+                          : attempt)
+              .clearFallback()
+              .build());
+    } else if (isFinal && output.getGeneration() == generation) {
       List<PublicationAttempt> attempts = new ArrayList<>(output.getAttemptsList());
       attempts.removeIf(attempt -> attempt.getGeneration() == generation);
       if (state.getMetadataVersion() == 0) {
         catalog.putOutput(replaceAttempts(output, attempts).build());
       } else {
-        announceOutput(replaceAttempts(output, attempts));
+        announceOutput(replaceAttempts(output, attempts).clearFallback());
       }
     } else if (isFinal || manifest.getConfirmsOutput()) {
       // In the logs of earlier releases, the final commit confirms the publication.
@@ -364,6 +369,17 @@ public final class OutputTable {
         catalog.putOutput(current.toBuilder().setIsReplaced(true).clearCentroids().build());
       }
     }
+    if (state.getMetadataVersion() >= 2 && !reported.isEmpty()) {
+      new RecordedExports(state).finishSupersededExports();
+    }
+  }
+
+  /** Returns whether {@code report} only confirms the record of its real path. */
+  public boolean isRecorded(PublishedOutput report) {
+    PublishedOutput recorded = catalog.getOutput(report.getPathHash());
+    return report.getGeneration() > 0
+        && report.getGeneration() == recorded.getGeneration()
+        && (report.getIsDeleted() ? recorded.getIsDeleted() : !lacksJobOfReport(recorded, report));
   }
 
   /** A worker without a directory remembers only the generation. */
@@ -389,6 +405,7 @@ public final class OutputTable {
         .clearHasEphemeralParts()
         .clearJobJson()
         .clearCentroids()
+        .clearFallback()
         .clearIsDeleted()
         .clearIsReplaced()
         .clearIsReported();
@@ -415,7 +432,8 @@ public final class OutputTable {
       if (output.getAttemptsList().stream().anyMatch(attempt -> isRunning(attempt, jobId))) {
         announceOutput(
             updateAttempts(
-                output, attempt -> isRunning(attempt, jobId) ? markEnded(attempt) : attempt));
+                    output, attempt -> isRunning(attempt, jobId) ? markEnded(attempt) : attempt)
+                .clearFallback());
       }
     }
   }
@@ -494,6 +512,12 @@ public final class OutputTable {
         .addAllReplacedGenerations(truncateHistory(replaced))
         .addAllAbsentHosts(stage.getAssignment().getAbsentHostsList())
         .setGeneration(generation);
+    if (state.getMetadataVersion() >= 2) {
+      output.setFallback(
+          earlier.hasFallback()
+              ? earlier.getFallback()
+              : earlier.toBuilder().clearAttempts().build());
+    }
     return state.getMetadataVersion() == 0 ? output : pinCentroids(output, stage.job().getSource());
   }
 
@@ -504,15 +528,15 @@ public final class OutputTable {
         : spec.getSourceJobJson();
   }
 
-  private static boolean isRunning(PublicationAttempt attempt, String jobId) {
+  static boolean isRunning(PublicationAttempt attempt, String jobId) {
     return attempt.getJobId().equals(jobId) && !attempt.getHasEnded();
   }
 
-  private static PublicationAttempt markEnded(PublicationAttempt attempt) {
+  static PublicationAttempt markEnded(PublicationAttempt attempt) {
     return attempt.toBuilder().setHasEnded(true).build();
   }
 
-  private static PublishedOutput.Builder updateAttempts(
+  static PublishedOutput.Builder updateAttempts(
       PublishedOutput output, UnaryOperator<PublicationAttempt> update) {
     return replaceAttempts(output, output.getAttemptsList().stream().map(update).toList());
   }
@@ -535,6 +559,7 @@ public final class OutputTable {
     String realPath = output.getRealPath();
     return PublishedOutput.newBuilder()
         .setRealPath(realPath)
+        .setIsDeleted(output.getIsDeleted())
         .setGeneration(output.getGeneration())
         .addAllPartHosts(
             output.getPartHostsList().stream()
@@ -558,10 +583,8 @@ public final class OutputTable {
                 .setRealPath(output.getRealPath())
                 .putAllRealPathsByHost(output.getRealPathsByHostMap()));
     if (state.getMetadataVersion() >= 2) {
-      String location = OutputCatalog.normalizePath(assignment.getSpec().getExport().getLocation());
       recordHashes.stream()
           .map(catalog::getOutput)
-          .filter(output -> !output.getIsDeleted() && !output.getRealPath().equals(location))
           .sorted(Comparator.comparingLong(PublishedOutput::getGeneration).reversed())
           .limit(MAX_LINKED_OUTPUT_COUNT)
           .forEach(output -> assignment.addEarlierTargets(describeTarget(output)));
@@ -570,7 +593,8 @@ public final class OutputTable {
               BlockTable.listBlockIds(assignment.getSource()).stream()
                   .anyMatch(state.getBlocks()::isLost))
           .ifPresent(output ->
-              assignment.setPreparedOutput(output.toBuilder().clearJobJson().clearCentroids()));
+              assignment.setPreparedOutput(
+                  output.toBuilder().clearJobJson().clearCentroids().clearFallback()));
     }
     if (assignment.getAbsentHostsCount() > 0) {
       pathHashes.stream()

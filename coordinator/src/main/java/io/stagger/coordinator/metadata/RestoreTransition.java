@@ -11,7 +11,8 @@ import io.stagger.transport.proto.FailureKind;
 
 /**
  * Applies the entry that follows a restore. Accepted jobs resume, since their input is durable and
- * they write only blocks. Any other job may have ended in the lost history.
+ * they write only blocks. So do recorded exports, which record nothing more until all hosts have
+ * reported. Any other job may have ended in the lost history.
  */
 final class RestoreTransition {
   private final ClusterState state;
@@ -34,6 +35,9 @@ final class RestoreTransition {
     }
     restore.recordEntry(command.getDeclaredIdsList(), state.getNextScope());
     for (JobRecord job : state.getJobs().listActiveJobs()) {
+      if (state.getMetadataVersion() >= 2 && state.getOutputs().isRecordedExport(job)) {
+        continue;
+      }
       if (job.getSpec().hasExport()) {
         failJob(
             job,
@@ -47,6 +51,7 @@ final class RestoreTransition {
     }
     if (state.getMetadataVersion() >= 2) {
       RecomputeTransitions.recordPossibleReads(state);
+      new RecordedExports(state).recordRestore();
     }
     // A worker that was down at the backup may have returned since.
     state.setTimers(TimerRecord.getDefaultInstance());

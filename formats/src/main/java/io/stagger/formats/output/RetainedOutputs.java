@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the staging directories that the ended attempts of exports have left on this machine. It
- * publishes the {@link PreparedOutput} of the recorded generation, and deletes the others. Earlier
- * releases renamed before the record, so their unconfirmed attempts are reverted.
+ * publishes the {@link PreparedOutput} of the recorded generation, and deletes the others. It
+ * reverts an attempt whose record is withdrawn, and an unconfirmed one of an earlier release, which
+ * renamed before the record.
  *
  * <p>Every worker of the machine may do so, at once or after a crash. Each first renames the
  * staging directory, which fences the publisher and all earlier callers, and then continues from
@@ -38,8 +39,15 @@ public final class RetainedOutputs {
    * An ended attempt of the export {@code jobId}.
    *
    * @param isConfirmed whether the cluster has recorded {@code generation}, so that it stays
+   * @param isReverted whether the cluster has withdrawn that record
    */
-  public record Attempt(String jobId, String location, long generation, boolean isConfirmed) {}
+  public record Attempt(
+      String jobId, String location, long generation, boolean isConfirmed, boolean isReverted) {}
+
+  /** Changes a staging directory that this worker has taken over. Returns whether it is done. */
+  private interface Resolution {
+    boolean resolveDirectory(StagingArea staging) throws IOException;
+  }
 
   private final FileAccess files;
 
@@ -68,7 +76,7 @@ public final class RetainedOutputs {
           PreparedOutput.readMarker(directory)
               .filter(marker -> marker.generation() == generation && marker.pathHash() == pathHash);
       if (prepared.isPresent()) {
-        return Optional.of(new Attempt(prepared.get().jobId(), location, generation, true));
+        return Optional.of(new Attempt(prepared.get().jobId(), location, generation, true, false));
       }
     }
     return Optional.empty();
@@ -89,10 +97,33 @@ public final class RetainedOutputs {
     for (Attempt attempt : attempts) {
       Optional<Path> directory = findStagingDirectory(attempt);
       if (directory.isPresent()
-          && !tryResolve(attempt, directory.get(), confirmedGeneration, policy)) {
+          && !takeOverDirectory(
+              attempt,
+              directory.get(),
+              staging -> tryResolve(attempt, staging, confirmedGeneration, policy))) {
         return;
       }
     }
+  }
+
+  /**
+   * Publishes what the running {@code attempt} has prepared here, if anything, and keeps the
+   * replaced output in its staging directory. Returns false if another worker has taken over.
+   */
+  public boolean tryPublishPrepared(Attempt attempt, ReplacementPolicy policy) throws IOException {
+    Optional<Path> directory = findStagingDirectory(attempt);
+    return directory.isEmpty()
+        || takeOverDirectory(
+            attempt,
+            directory.get(),
+            staging -> {
+              Path ownDirectory = Path.of(staging.getLocation());
+              Optional<PreparedOutput> prepared = PreparedOutput.readMarker(ownDirectory);
+              if (prepared.isPresent()) {
+                prepared.get().publishContent(staging, attempt.location(), policy);
+              }
+              return Files.exists(ownDirectory);
+            });
   }
 
   /** {@link StagingArea#create} deletes the siblings that have been idle for hours. */
@@ -107,29 +138,39 @@ public final class RetainedOutputs {
     }
   }
 
-  /** Returns false if another worker has taken over, or a later attempt is undecided. */
-  private boolean tryResolve(
-      Attempt attempt, Path directory, long confirmedGeneration, @Nullable ReplacementPolicy policy)
+  /** Returns false if a later attempt is undecided. */
+  private static boolean tryResolve(
+      Attempt attempt,
+      StagingArea staging,
+      long confirmedGeneration,
+      @Nullable ReplacementPolicy policy)
+      throws IOException {
+    long generation = OutputGenerations.readGeneration(staging.observeTarget());
+    Optional<PreparedOutput> prepared = PreparedOutput.readMarker(Path.of(staging.getLocation()));
+    if (generation == attempt.generation()
+        && (prepared.isPresent() ? attempt.isReverted() : !attempt.isConfirmed())) {
+      restoreTarget(attempt, staging);
+    } else if (prepared.isPresent()) {
+      if (policy != null && attempt.generation() == confirmedGeneration) {
+        prepared.get().publishContent(staging, attempt.location(), policy);
+      }
+    } else if (!attempt.isConfirmed()
+        && generation > Math.max(attempt.generation(), confirmedGeneration)) {
+      return false;
+    }
+    staging.delete();
+    return true;
+  }
+
+  /** Returns false if another worker has taken over, or {@code resolution} is not done. */
+  private boolean takeOverDirectory(Attempt attempt, Path directory, Resolution resolution)
       throws IOException {
     StagingArea staging = getStagingArea(attempt, "-" + UUID.randomUUID() + TAKEOVER_SUFFIX);
     Path ownDirectory = Path.of(staging.getLocation());
     try {
       Files.move(directory, ownDirectory, StandardCopyOption.ATOMIC_MOVE);
       revokeClaims(attempt);
-      long generation = OutputGenerations.readGeneration(staging.observeTarget());
-      Optional<PreparedOutput> prepared = PreparedOutput.readMarker(ownDirectory);
-      if (prepared.isPresent()) {
-        if (policy != null && attempt.generation() == confirmedGeneration) {
-          prepared.get().publishContent(staging, attempt.location(), policy);
-        }
-      } else if (!attempt.isConfirmed() && generation == attempt.generation()) {
-        restoreTarget(attempt, staging);
-      } else if (!attempt.isConfirmed()
-          && generation > Math.max(attempt.generation(), confirmedGeneration)) {
-        return false;
-      }
-      staging.delete();
-      return true;
+      return resolution.resolveDirectory(staging);
     } catch (IOException | UncheckedIOException | StaggerException e) {
       if (Files.notExists(ownDirectory)) {
         return false;

@@ -209,7 +209,7 @@ class RetainedOutputsTest {
   }
 
   private Attempt createAttempt(long generation, boolean isConfirmed) {
-    return new Attempt("job", output.toString(), generation, isConfirmed);
+    return new Attempt("job", output.toString(), generation, isConfirmed, false);
   }
 
   private void revertAttempts(long... generations) throws IOException {

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The link {@code data} in an output's path has another target on each machine. */
 class MachineLinkScenarioTest extends OutputScenario {
@@ -57,7 +56,6 @@ class MachineLinkScenarioTest extends OutputScenario {
   }
 
   @Test
-  @ExpectedToFail("a worker reports only on the named path")
   void aDeletionByOneRealPathNamesTheOtherHosts() {
     assertThat(deleteOutput("first-0/out")).containsExactly("host-1", "host-2");
   }

@@ -18,8 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each night is exported through the link {@code current}, which then moves to another night. */
 class MovedLinkScenarioTest extends OutputScenario {
@@ -116,9 +116,53 @@ class MovedLinkScenarioTest extends OutputScenario {
   }
 
   @Test
-  @ExpectedToFail("the real path on the root identifies the export")
   void anOverwriteAfterTheRootHasMovedItsDirectoryReplacesTheRecord() throws IOException {
     assertOverwriteAfterMoveReplacesRecord(0);
+  }
+
+  @Test
+  void anOverwriteAfterTheRootHasLostItsDiskBehindTheLinkReplacesTheRecord() throws IOException {
+    setLink(0, "night-2");
+    movePath(0, "night-1", "lost");
+
+    long generation = exportCentroids(LINKED_OUTPUT);
+
+    assertThat(findRecord(FIRST_OUTPUT).orElseThrow().getGeneration()).isEqualTo(generation);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true"})
+  void anAlternatingLinkThatOneMachineHasNotMovedBackReplacesTheFirstRecord(
+      int outdatedHost, boolean isSecondDeleted) throws IOException {
+    setLink("night-2");
+    long secondGeneration = exportCentroids(LINKED_OUTPUT);
+    if (isSecondDeleted) {
+      deleteOutput("night-2/out");
+    }
+    setLink("night-1");
+    setLink(outdatedHost, "night-2");
+
+    long generation = exportCentroids(LINKED_OUTPUT);
+
+    assertThat(findRecord(FIRST_OUTPUT).orElseThrow().getGeneration()).isEqualTo(generation);
+    assertThat(findRecord("night-2/out").orElseThrow().getGeneration()).isEqualTo(secondGeneration);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"night-2", "night-3"})
+  void aRootThatReturnsWithAnOutdatedLinkTakesNoEarlierRecord(String target) throws IOException {
+    long firstGeneration = findRecord(FIRST_OUTPUT).orElseThrow().getGeneration();
+    stopWorkers(0);
+    setLink("night-2");
+    exportCentroids(LINKED_OUTPUT);
+    setLink(target);
+    setLink(0, "night-1");
+    restartOnly(0, 1, 2);
+
+    long generation = exportCentroids(LINKED_OUTPUT);
+
+    assertThat(findRecord(FIRST_OUTPUT).orElseThrow().getGeneration()).isEqualTo(firstGeneration);
+    assertThat(findRecord(target + "/out").orElseThrow().getGeneration()).isEqualTo(generation);
   }
 
   @Test

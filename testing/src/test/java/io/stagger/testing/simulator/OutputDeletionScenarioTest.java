@@ -54,6 +54,16 @@ class OutputDeletionScenarioTest extends OutputScenario {
   }
 
   @Test
+  void aDeletionNamesAHostWhoseDirectoryWasMovedBehindALink() throws IOException {
+    movePath(2, "data", "volume");
+    Files.createSymbolicLink(getPath(2, "data"), Path.of("volume"));
+
+    assertThat(deleteOutput(OUTPUT)).containsExactly("host-2");
+
+    assertThat(getPath(2, OUTPUT + "/job.json")).exists();
+  }
+
+  @Test
   void aDeletionFollowsEachMachinesLink() throws IOException {
     for (int host = 0; host < 3; host++) {
       Path target = Files.createDirectory(getPath(host, "disk-" + host));

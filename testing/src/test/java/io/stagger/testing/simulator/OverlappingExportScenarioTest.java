@@ -571,7 +571,6 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("No worker has stored a later position, so none reveals the restore")
   void aPublicationThatIsCancelledAfterAnUndeclaredRestoreIsFinished() throws IOException {
     String exportId = restoreBackupOfRunningAttempt(cluster.getConsensus()::restoreBackup);
     client.call(service -> service.cancelJob(exportId));
@@ -581,9 +580,15 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     assertOnlyOutput("second");
   }
 
+  /** The workers' data disks are older than the backup, so none reveals the restore. */
   @Test
   void aJobReadsNoMixedOutputAfterAnUndeclaredRestoreAndACancellation() throws IOException {
+    List<SimulatedDisk> earlierDisks =
+        cluster.listWorkers().stream().map(worker -> worker.getDisk().copy()).toList();
     String exportId = restoreBackupOfRunningAttempt(cluster.getConsensus()::restoreBackup);
+    for (int index = 0; index < earlierDisks.size(); index++) {
+      cluster.listWorkers().get(index).replaceDisk(earlierDisks.get(index));
+    }
     client.call(service -> service.cancelJob(exportId));
     restartStoppedWorkers();
     assertJobRefusesOutput();
@@ -594,7 +599,6 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("A restore entry fails every unfinished export")
   void aRecordedExportCompletesAfterADeclaredRestore() throws IOException {
     String exportId = overwriteUntilRecord();
     cluster.listNodes().forEach(NodeSlot::losePower);
@@ -604,15 +608,114 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     restartStoppedWorkers();
 
     assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    simulator.runFor(Duration.ofSeconds(2));
+    assertOnlyOutput("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredRecordedExportKeepsTheLaterStateOfItsPath(boolean isDeleted, @TempDir Path data)
+      throws IOException {
+    for (WorkerSlot worker : cluster.listWorkers()) {
+      worker.setDataDirectory(Files.createTempDirectory(data, "worker"));
+      worker.losePower();
+    }
+    restartStoppedWorkers();
+    String exportId = overwriteUntilRecord();
+    Backup backup = cluster.getConsensus().takeBackup();
+    awaitEnd(exportId);
+    if (isDeleted) {
+      long generation = readGeneration(0);
+      client.call(service -> service.deleteOutput(disks.getPath() + "/out", generation));
+    } else {
+      awaitEnd(submitExport("out", true, "third"));
+    }
+    simulator.runFor(Duration.ofSeconds(2));
+    cluster.listNodes().forEach(NodeSlot::losePower);
+    cluster.getConsensus().declareRestore(backup);
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+
+    restartStoppedWorkers();
+
+    assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    simulator.runFor(Duration.ofSeconds(2));
+    if (isDeleted) {
+      assertThat(mountHost(0).toFile().list()).containsOnly("alias");
+    } else {
+      assertOnlyOutput("third");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExportThatLosesItsResultAndAPreparedPartRevertsItsRenames(boolean hasEarlierOutput)
+      throws IOException {
+    if (hasEarlierOutput) {
+      awaitEnd(submitExport("out", true, "first"));
+    }
+    long earlierGeneration = getRecordedGeneration();
+    String exportId = submitExport("out", true, "second");
+    simulator.runUntil(() -> getRecordedGeneration() > earlierGeneration, Duration.ofSeconds(5));
+    cluster.listWorkers().get(3).losePower();
+    simulator.runUntil(
+        () -> Files.exists(mountHost(0).resolve("out")) && hasNewOutput(0), Duration.ofSeconds(5));
+    loseAllBlocks();
+    try (Stream<Path> entries = Files.list(mountHost(3))) {
+      for (Path entry : entries.filter(path -> path.toString().contains("staging")).toList()) {
+        FileOperations.deleteTree(entry);
+      }
+    }
+
+    restartStoppedWorkers();
+    simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(getJobState(exportId)).isEqualTo(JobState.JOB_STATE_FAILED);
+    assertThat(getRecordedGeneration()).isEqualTo(earlierGeneration);
+    if (hasEarlierOutput) {
+      assertOnlyOutput("first");
+    } else {
+      assertThat(IntStream.range(0, HOST_COUNT))
+          .allSatisfy(host -> assertThat(mountHost(host).toFile().list()).containsOnly("alias"));
+    }
+  }
+
+  /** The output was whole, and the replaced one is gone from at least one host. */
+  @Test
+  void anExportThatLosesItsResultAndAPartAfterAllRenamesCompletes() throws IOException {
+    String exportId = overwriteUntilRecord();
+    simulator.runUntil(
+        () -> Objects.requireNonNull(mountHost(0).toFile().list()).length == 2,
+        Duration.ofSeconds(5));
+    loseAllBlocks();
+    FileOperations.deleteTree(mountHost(3).resolve("out"));
+
+    restartStoppedWorkers();
+    simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(getJobState(exportId)).isEqualTo(JobState.JOB_STATE_COMPLETE);
+    assertThat(readGeneration(1)).isEqualTo(getRecordedGeneration());
+    assertThat(hasNewOutput(1)).isTrue();
+  }
+
+  private long getRecordedGeneration() {
+    var catalog = cluster.findLeader().getState().getOutputs().getCatalog();
+    return catalog
+        .findOutput(List.of(disks.getPath() + "/out"))
+        .map(match -> match.output().getGeneration())
+        .orElse(0L);
+  }
+
+  private void loseAllBlocks() {
+    for (WorkerSlot worker : cluster.listWorkers()) {
+      worker.losePower();
+      worker.replaceDisk(new SimulatedDisk());
+    }
   }
 
   @Test
   void aRecordedExportCompletesWithoutItsResult() throws IOException {
     String exportId = overwriteUntilRecord();
-    for (WorkerSlot worker : cluster.listWorkers()) {
-      worker.losePower();
-      worker.replaceDisk(new SimulatedDisk());
-    }
+    loseAllBlocks();
 
     restartStoppedWorkers();
     simulator.runFor(Duration.ofMinutes(3));
@@ -627,10 +730,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   void aRecordedExportFailsOnceItsResultAndAPreparedPartAreLost(boolean isRemoved)
       throws IOException {
     String exportId = overwriteUntilRecord();
-    for (WorkerSlot worker : cluster.listWorkers()) {
-      worker.losePower();
-      worker.replaceDisk(new SimulatedDisk());
-    }
+    loseAllBlocks();
     cluster.listWorkers().stream()
         .filter(worker -> !isOnFirstHost(worker))
         .forEach(WorkerSlot::startIfStopped);
@@ -656,13 +756,11 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
   }
 
   @Test
-  @ExpectedToFail("The record precedes the renames, and the other machines finish theirs")
   void anExportThatLosesItsResultAndAPreparedPartChangesNoOutput() throws IOException {
-    long generation = readGeneration(1);
-
     aRecordedExportFailsOnceItsResultAndAPreparedPartAreLost(/* isRemoved= */ true);
 
-    assertThat(readGeneration(1)).isEqualTo(generation);
+    assertThat(countNewOutputs()).isZero();
+    assertThat(readGeneration(1)).isEqualTo(getRecordedGeneration());
   }
 
   private boolean isOnFirstHost(WorkerSlot worker) {

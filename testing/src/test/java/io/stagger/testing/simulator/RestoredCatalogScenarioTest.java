@@ -3,6 +3,7 @@ package io.stagger.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stagger.coordinator.core.OutputQuery;
+import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
@@ -164,7 +165,14 @@ class RestoredCatalogScenarioTest extends RestoreScenario {
     do {
       declareRestore(new Backup(latest.entries().subList(0, endIndex), latest.term()), 0, 1, 2, 3);
 
-      assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("rolled back");
+      if (entries.subList(0, endIndex).stream()
+          .anyMatch(entry -> entry.getCommit().getRequest().getManifest().getConfirmsOutput())) {
+        assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
+        assertThat(readGeneration(0)).isGreaterThanOrEqualTo(generation);
+        generation = readGeneration(0);
+      } else {
+        assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("rolled back");
+      }
       assertThat(findOutput().getGeneration()).isEqualTo(generation);
       for (int host = 0; host < 4; host++) {
         assertThat(readGeneration(host)).isEqualTo(generation);

@@ -33,18 +33,19 @@ import org.jspecify.annotations.Nullable;
  * its own disk or to a location that all workers share. The second holder of a block steals the
  * parts that the first has not started.
  *
- * <p>An output on the workers is published in four steps:
+ * <p>An output on the workers is published in five steps:
  *
  * <ol>
  *   <li>A checkpoint registers the attempt, so that {@link StaleOutputs} finds its directories.
  *   <li>Every machine completes and checks its staging directory.
  *   <li>A second checkpoint records the generation. Up to here, no output has changed.
- *   <li>Every machine renames its directory, and the root ends the stage.
+ *   <li>Every machine renames its directory, and keeps the replaced one.
+ *   <li>After a third checkpoint, every machine deletes that, and the root ends the stage.
  * </ol>
  *
- * <p>Nothing reverts. After a failure in the last step, a new attempt writes a higher generation
- * without that machine. If the export ends instead, {@link StaleOutputs} does the renames. A shared
- * output has only the first and the last step.
+ * <p>After a failure in the last two steps, a new attempt writes a higher generation without that
+ * machine. If the export is cancelled instead, {@link StaleOutputs} does the renames. It reverts
+ * them only if no output can become whole. A shared output has only the first and the fourth step.
  *
  * <p>A host without a worker keeps its part of an earlier output, and deletes it when it returns
  * and learns of the newer generation. It cannot do so for an output without a generation, so
@@ -76,7 +77,7 @@ final class PublishingExportStage extends ResultStage {
   private final Set<String> partLines = new TreeSet<>();
   private final Set<Long> observedGenerations = new TreeSet<>();
 
-  /** This worker and the children that have not prepared, or later not published. */
+  /** This worker and the children that have not finished the current step. */
   private int pendingCount;
 
   /** The highest rows of this worker's tasks, and of those that other workers have sent to it. */
@@ -115,9 +116,9 @@ final class PublishingExportStage extends ResultStage {
             }
           }
           written.putRealPathsByHost(assignment.getMembers(worker).getHost(), staging.realPath());
-          staging
-              .leftTargets()
-              .forEach(target -> written.putMovedTargets(target, staging.realPath()));
+          if (staging.hasLeftLastTarget()) {
+            written.addMovedHosts(assignment.getMembers(worker).getHost());
+          }
           isCreator = staging.isCreator();
           stagingLocation = staging.location();
           if (staging.earlierGeneration() > 0) {
@@ -146,7 +147,7 @@ final class PublishingExportStage extends ResultStage {
         addDirectories(message.getDirectoryCount(), message.getReplacesOutput());
         written.addAllArrayTasks(message.getArrayTasksList());
         written.putAllRealPathsByHost(message.getRealPathsByHostMap());
-        written.putAllMovedTargets(message.getMovedTargetsMap());
+        written.addAllMovedHosts(message.getMovedHostsList());
         onWritten();
       }
       case KIND_TOP_ROWS -> topTransfer.onPage(sender, WorkerTree.ROOT, payload, top);
@@ -168,6 +169,8 @@ final class PublishingExportStage extends ResultStage {
         publishOutput();
       }
       case KIND_PUBLISHED -> onPublished();
+      case KIND_CLEAN_UP -> deleteReplacedOutput();
+      case KIND_CLEANED_UP -> onCleanedUp();
       default -> throw new IllegalStateException("unexpected kind " + message.getKind());
     }
   }
@@ -285,13 +288,9 @@ final class PublishingExportStage extends ResultStage {
   }
 
   private void startPublication() {
-    String rootPath = written.getRealPathsByHostOrThrow(assignment.getMembers(worker).getHost());
-    // If this host has missed the move of a link, the earlier target keeps its record.
     recordPaths =
         RecordPaths.selectPaths(
-            written.getMovedTargetsOrDefault(rootPath, rootPath),
-            written.getRealPathsByHostMap(),
-            assignment.getLinkedOutputsList());
+            assignment, written.getRealPathsByHostMap(), Set.copyOf(written.getMovedHostsList()));
     long pathHash = recordPaths.computePathHash();
     long hostCount =
         assignment.getMembersList().stream().map(WorkerInfo::getHost).distinct().count();
@@ -427,12 +426,40 @@ final class PublishingExportStage extends ResultStage {
     if (--pendingCount > 0) {
       return;
     }
-    if (worker == WorkerTree.ROOT) {
-      context.commit(
-          CommitKind.COMMIT_KIND_FINAL, createManifest().setSequence(2).build(), _ -> {});
-    } else {
+    if (worker != WorkerTree.ROOT) {
       sendMessage(tree.getParent(worker), ExportMessage.Kind.KIND_PUBLISHED);
+    } else if (output.isShared()) {
+      commitResult();
+    } else {
+      commitCheckpoint(
+          createManifest().setSequence(2).setIsOutputRenamed(true), this::deleteReplacedOutput);
     }
+  }
+
+  private void deleteReplacedOutput() {
+    startStep(
+        ExportMessage.newBuilder().setKind(ExportMessage.Kind.KIND_CLEAN_UP), Optional.empty());
+    executor.runBlocking(
+        () -> {
+          output.deleteReplacedOutput();
+          return output;
+        },
+        _ -> onCleanedUp());
+  }
+
+  private void onCleanedUp() {
+    if (--pendingCount > 0) {
+      return;
+    }
+    if (worker == WorkerTree.ROOT) {
+      commitResult();
+    } else {
+      sendMessage(tree.getParent(worker), ExportMessage.Kind.KIND_CLEANED_UP);
+    }
+  }
+
+  private void commitResult() {
+    context.commit(CommitKind.COMMIT_KIND_FINAL, createManifest().setSequence(3).build(), _ -> {});
   }
 
   private void startStep(ExportMessage.Builder request, Optional<TopRun> topRows) {

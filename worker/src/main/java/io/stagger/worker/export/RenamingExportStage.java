@@ -62,19 +62,16 @@ final class RenamingExportStage extends RuntimeStage {
   private PublishedOutput renameDirectory(String host) throws IOException {
     String location = output.getLocation();
     long generation = output.getGeneration();
-    var retained = new RetainedOutputs(context.getFiles());
-    retained.resolveAttempts(
-        List.of(new RetainedOutputs.Attempt(assignment.getJobId(), location, generation, true)),
-        generation,
-        StaleOutputs.createPolicy(output));
-    if (retained.findPreparedAttempt(location, generation).isPresent()) {
+    var attempt =
+        new RetainedOutputs.Attempt(assignment.getJobId(), location, generation, true, false);
+    if (!hasRecordedGeneration()
+        && !new RetainedOutputs(context.getFiles())
+            .tryPublishPrepared(attempt, StaleOutputs.createPolicy(output))) {
       throw new IOException("another worker is renaming the prepared directory of " + location);
     }
     // A record names no host if all share one directory.
     if ((output.getPartHostsCount() == 0 || output.getPartHostsList().contains(host))
-        && OutputGenerations.findGeneration(Path.of(location))
-            .filter(found -> found.number() == generation)
-            .isEmpty()) {
+        && !hasRecordedGeneration()) {
       throw new StaggerException(
           ErrorCode.DATA_LOST,
           "the result is lost, and so are the parts of %s that %s had prepared"
@@ -83,12 +80,19 @@ final class RenamingExportStage extends RuntimeStage {
     return output;
   }
 
+  private boolean hasRecordedGeneration() throws IOException {
+    return OutputGenerations.findGeneration(Path.of(output.getLocation()))
+        .filter(found -> found.number() == output.getGeneration())
+        .isPresent();
+  }
+
   private void onRenamed() {
     if (--pendingCount > 0) {
       return;
     }
     if (worker == WorkerTree.ROOT) {
-      // The record keeps its attempt, so that the absent hosts rename when they return.
+      // The record keeps its attempt, so that absent hosts rename, and all delete the replaced
+      // output.
       context.commit(CommitKind.COMMIT_KIND_FINAL, Manifest.getDefaultInstance(), _ -> {});
     } else {
       Channel<ExportMessage> channel = messenger.getChannel(Envelope.Channel.CONTROL);

@@ -26,11 +26,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes this machine's directories follow the catalog. It finishes the renames of an export that
- * has ended after its record, and deletes the generations that an export has replaced on other
- * machines. The leader repeats all records to a new process, and each is applied only once, because
- * a user may since have restored an older output. It keeps a directory that has changed since that
- * export, or has a file that its own export did not write. A deleted record deletes no directory.
+ * Makes this machine's directories follow the catalog. It finishes or reverts the renames of an
+ * export that has ended after its record, and deletes the generations that an export has replaced
+ * on other machines. The leader repeats all records to a new process, and each is applied only
+ * once, because a user may since have restored an older output. It keeps a directory that has
+ * changed since that export, or has a file that its own export did not write. A deleted record
+ * deletes no directory.
  */
 public final class StaleOutputs {
   private static final Logger LOG = LoggerFactory.getLogger(StaleOutputs.class);
@@ -228,7 +229,8 @@ public final class StaleOutputs {
                 attempt.getJobId(),
                 attempt.getLocation(),
                 attempt.getGeneration(),
-                attempt.getIsConfirmed()));
+                attempt.getIsConfirmed(),
+                attempt.getIsReverted()));
       }
     }
     retained.resolveAttempts(

@@ -45,8 +45,8 @@ final class WorkerOutput implements AutoCloseable {
    *
    * @param realPath that of the output; empty on S3
    * @param earlierGeneration 0 if the earlier output has none, or another worker is the creator
-   * @param leftTargets the real paths of earlier exports to the location that no longer leads to
-   *     them on this host, although it still has their outputs there
+   * @param hasLeftLastTarget whether the location no longer leads to the output of its last export,
+   *     although this host still has that
    */
   record Staging(
       String location,
@@ -54,7 +54,7 @@ final class WorkerOutput implements AutoCloseable {
       boolean hasEarlierOutput,
       String realPath,
       long earlierGeneration,
-      List<String> leftTargets) {}
+      boolean hasLeftLastTarget) {}
 
   private final FileAccess files;
   private final StageAssignment assignment;
@@ -67,8 +67,9 @@ final class WorkerOutput implements AutoCloseable {
   private boolean isClosed;
 
   /**
-   * Set from the preparation to the rename. The cluster may have recorded this generation then, so
-   * only {@link RetainedOutputs} may delete the staging directory.
+   * Set from the preparation until every machine has renamed. The staging directory then has a
+   * generation that may be recorded, or the replaced one, so only {@link RetainedOutputs} may
+   * delete it.
    */
   private @Nullable Runnable pendingRename;
 
@@ -111,7 +112,7 @@ final class WorkerOutput implements AutoCloseable {
             assignment.getJobId(), ownGeneration, assignment.getAttemptId());
     if (isOnS3() && !isRoot) {
       return new Staging(
-          files.getStagingArea(location, token).getLocation(), false, false, "", 0, List.of());
+          files.getStagingArea(location, token).getLocation(), false, false, "", 0, false);
     }
     if (!isOnS3() && !Path.of(location).isAbsolute()) {
       throw StaggerException.invalidInput(
@@ -126,7 +127,7 @@ final class WorkerOutput implements AutoCloseable {
     StagedOutput staged = StagedOutput.create(files, location, createPolicy(), token);
     if (isOnS3()) {
       ownedOutput = staged;
-      return new Staging(staged.getStagingLocation(), true, false, "", 0, List.of());
+      return new Staging(staged.getStagingLocation(), true, false, "", 0, false);
     }
     if (staged.isCreator()) {
       ownedOutput = staged;
@@ -153,25 +154,24 @@ final class WorkerOutput implements AutoCloseable {
         Files.exists(Path.of(location, StagedOutput.JOB_FILE)),
         realPath,
         earlierGeneration,
-        listLeftTargets(realPath));
-  }
-
-  private List<String> listLeftTargets(String realPath) {
-    return assignment.getEarlierTargetsList().stream()
-        .filter(target -> target.getPartHostsList().contains(host) && hasOutputAt(target, realPath))
-        .map(PublishedOutput::getRealPath)
-        .toList();
+        hasLeftLastTarget(realPath));
   }
 
   /**
-   * Returns whether the generation of {@code target} is at its path, which is not {@code realPath}.
+   * Returns whether this host still has its directory of the last export, but not at {@code
+   * realPath}.
    */
-  private static boolean hasOutputAt(PublishedOutput target, String realPath) {
+  private boolean hasLeftLastTarget(String realPath) {
+    if (assignment.getEarlierTargetsCount() == 0) {
+      return false;
+    }
+    PublishedOutput target = assignment.getEarlierTargets(0);
     try {
       Path directory = Path.of(target.getRealPath()).toRealPath();
       return !directory.toString().equals(realPath)
           && OutputGenerations.findGeneration(directory)
               .filter(found -> found.number() == target.getGeneration())
+              .filter(found -> found.getOwnHost().equals(host))
               .isPresent();
     } catch (IOException _) {
       // The earlier target was deleted, or its disk has failed.
@@ -245,7 +245,7 @@ final class WorkerOutput implements AutoCloseable {
     }
   }
 
-  /** Publishes this worker's staging directory, and deletes the output that it replaces. */
+  /** Publishes this worker's staging directory, which then has the output that it replaces. */
   synchronized void publishStaging(Set<String> resultNames) throws IOException {
     if (ownedOutput != null && !isClosed) {
       if (isShared()) {
@@ -258,11 +258,17 @@ final class WorkerOutput implements AutoCloseable {
             });
       } else {
         Objects.requireNonNull(pendingRename).run();
-        pendingRename = null;
-        deleteEarlierAttempts(ownedOutput);
       }
     }
     close();
+  }
+
+  /** Deletes the output on the workers that {@link #publishStaging} has replaced. */
+  synchronized void deleteReplacedOutput() throws IOException {
+    if (ownedOutput != null) {
+      deleteEarlierAttempts(ownedOutput);
+      ownedOutput.close();
+    }
   }
 
   private void checkNoNewerOutput(PreparedOutput marker, TargetState target) throws IOException {
@@ -295,7 +301,7 @@ final class WorkerOutput implements AutoCloseable {
     }
   }
 
-  /** Deletes the staging directory, unless it is prepared and not renamed. */
+  /** Deletes the staging directory, unless it is prepared. */
   @Override
   public synchronized void close() {
     isClosed = true;

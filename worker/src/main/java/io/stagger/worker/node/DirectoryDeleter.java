@@ -48,7 +48,7 @@ final class DirectoryDeleter {
     long pathHash = OutputGenerations.hashRealPath(directory);
     boolean isRecordPath = pathHash == request.getPathHash();
     if (!isRecordPath && !knownPaths.contains(directory)) {
-      return DirectoryReport.State.STATE_ABSENT;
+      return inspectRecordPaths(request);
     }
     // At another real path, an earlier generation may be the output that a copy came from.
     int generationCount = isRecordPath ? request.getGenerationsCount() : 1;
@@ -60,6 +60,19 @@ final class DirectoryDeleter {
       }
       if (request.getIsConfirmed() && OutputGenerations.deleteIfStale(files, replacement)) {
         LOG.info("deleted generation {} of {}", generation, directory);
+      }
+    }
+    return inspectRecordPaths(request);
+  }
+
+  /** The named path may not lead to this machine's directory, or only through a new link. */
+  private DirectoryReport.State inspectRecordPaths(DirectoryDeletion request) throws IOException {
+    for (String path : request.getRecordPathsList()) {
+      var replacement =
+          new OutputGenerations.Replacement(
+              path, OutputGenerations.computePathHash(path), request.getGenerations(0), _ -> true);
+      if (OutputGenerations.isStale(environment.files(), replacement)) {
+        return DirectoryReport.State.STATE_KEPT;
       }
     }
     return DirectoryReport.State.STATE_ABSENT;

@@ -16,16 +16,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The locations and real paths of the latest outputs on the workers, which restored metadata may
- * lack. They are stored in a file whose name has its checksum. Confined to the event loop.
+ * The locations and real paths of the outputs on the workers, which restored metadata may lack.
+ * They are stored in a file whose name has its checksum. Confined to the event loop.
  */
 final class OutputLocations {
   private static final Logger LOG = LoggerFactory.getLogger(OutputLocations.class);
   private static final String NAME_PREFIX = "output-locations-";
   private static final String SEPARATOR = "\0";
 
-  /** Each of 1,000 outputs has its location, this machine's real path and its record's. */
-  private static final int MAX_LOCATION_COUNT = 3_000;
+  /** Each of the catalog's 100,000 outputs has its location, and up to two real paths. */
+  private static final int MAX_LOCATION_COUNT = 300_000;
 
   private final Disk disk;
   private final TaskPool diskPool;
@@ -85,9 +85,9 @@ final class OutputLocations {
     }
     isSaving = true;
     hasUnsavedLocation = false;
-    byte[] text = String.join(SEPARATOR, locations).getBytes(UTF_8);
+    List<String> saved = List.copyOf(locations);
     diskPool.submit(
-        () -> writeFile(text),
+        () -> writeFile(String.join(SEPARATOR, saved).getBytes(UTF_8)),
         _ -> {
           isSaving = false;
           addLocations(List.of());

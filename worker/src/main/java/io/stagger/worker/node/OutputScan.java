@@ -9,15 +9,20 @@ import io.stagger.formats.output.ExportTimes;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.formats.output.OutputGenerations.Generation;
 import io.stagger.formats.output.StagedOutput;
+import io.stagger.transport.proto.OutputReport;
 import io.stagger.transport.proto.PublishedOutput;
+import io.stagger.transport.proto.WorkerMessage;
 import io.stagger.worker.export.StaleOutputs;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,32 +41,68 @@ final class OutputScan {
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
+  /** A page is one log entry. Each location gives two reports, with two paths of up to 4 KiB. */
+  private static final int PAGE_LOCATION_COUNT = 500;
+
   private final WorkerEnvironment environment;
   private final StaleOutputs staleOutputs;
+  private final LeaderConnection leader;
   private @Nullable List<PublishedOutput> outputs;
   private boolean isRunning;
 
-  OutputScan(WorkerEnvironment environment, StaleOutputs staleOutputs) {
+  /** The term in which the last scan has started, if it has several pages, and otherwise 0. */
+  private long pagedTerm;
+
+  OutputScan(WorkerEnvironment environment, StaleOutputs staleOutputs, LeaderConnection leader) {
     this.environment = environment;
     this.staleOutputs = staleOutputs;
+    this.leader = leader;
   }
 
-  /** Does nothing if {@code locations} is empty, or a scan is running or has a result. */
-  void startScan(List<String> locations, Runnable onEnd) {
-    if (isRunning || outputs != null || locations.isEmpty()) {
+  /**
+   * Reports all pages but the last, which {@link #listOutputs} then has. Does nothing if a scan is
+   * running, or has a result that holds in {@code term}.
+   */
+  void startScan(OutputLocations locations, long term, Runnable onEnd) {
+    // The leader of another term may have restored metadata, which lacks the reported pages.
+    if (isRunning || (outputs != null && (pagedTerm == 0 || pagedTerm == term))) {
+      return;
+    }
+    List<String> paths = locations.listLocations();
+    if (paths.isEmpty()) {
       return;
     }
     isRunning = true;
-    LOG.info("Reading {} output locations before registering", locations.size());
+    outputs = null;
+    pagedTerm = paths.size() > PAGE_LOCATION_COUNT ? term : 0;
+    LOG.info("Reading {} output locations before registering", paths.size());
+    submitRead(() -> omitLinkTargets(paths), remaining -> scanPage(remaining, 0, onEnd));
+  }
+
+  private void scanPage(List<String> locations, int start, Runnable onEnd) {
+    int end = Math.min(start + PAGE_LOCATION_COUNT, locations.size());
+    submitRead(
+        () -> locations.subList(start, end).stream().flatMap(this::readReports).toList(),
+        page -> {
+          if (end == locations.size()) {
+            isRunning = false;
+            outputs = page;
+            onEnd.run();
+            return;
+          }
+          OutputReport.Builder report = OutputReport.newBuilder().addAllOutputs(page);
+          leader.sendRequest(
+              id -> WorkerMessage.newBuilder().setOutputReport(report.setRequestId(id)).build(),
+              _ -> scanPage(locations, end, onEnd));
+        });
+  }
+
+  private <T> void submitRead(Callable<T> read, Consumer<T> onResult) {
     environment
         .blockingPool()
         .submit(
-            () -> omitLinkTargets(locations).stream().flatMap(this::readReports).toList(),
-            result -> {
-              isRunning = false;
-              outputs = result;
-              onEnd.run();
-            },
+            read,
+            onResult,
             cause -> {
               LOG.warn("This worker registers once it can read its outputs: {}", cause.toString());
               environment.loop().schedule(RETRY_DELAY, () -> isRunning = false);
@@ -82,14 +123,14 @@ final class OutputScan {
 
   /** The leader finds a record by its location, whereas each machine may have its own real path. */
   private static List<String> omitLinkTargets(List<String> locations) throws IOException {
-    List<String> remaining = new ArrayList<>(locations);
+    Set<String> remaining = new LinkedHashSet<>(locations);
     for (String location : locations) {
       String realPath = FileAccess.resolveRealPath(location).toString();
       if (!realPath.equals(location)) {
         remaining.remove(realPath);
       }
     }
-    return remaining;
+    return List.copyOf(remaining);
   }
 
   private Stream<PublishedOutput> readReports(String location) {

@@ -112,7 +112,7 @@ public final class WorkerNode {
     maintenance = new BlockMaintenance(environment.loop(), environment.store(), leader);
     surplusCopies = new SurplusCopyDeleter(environment, maintenance::recordLostBlock);
     staleOutputs = new StaleOutputs(environment.files(), settings.findOutputStateFile());
-    outputScan = new OutputScan(environment, staleOutputs);
+    outputScan = new OutputScan(environment, staleOutputs, leader);
     directoryDeleter = new DirectoryDeleter(environment, leader);
     attempts = new AttemptTable(environment, new Host(stageFactory));
   }
@@ -367,7 +367,7 @@ public final class WorkerNode {
   private void sendRegistration(Directive request) {
     boolean reportsRestore = hasUnreportedRollback || request.getRestoreReportRequested();
     if (reportsRestore) {
-      outputScan.startScan(history.getOutputLocations().listLocations(), this::sendHeartbeat);
+      outputScan.startScan(history.getOutputLocations(), request.getTerm(), this::sendHeartbeat);
     }
     if (outputScan.isRunning()) {
       return;

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutputLocationsTest {
   /** Runs no task, so that the locations stay in memory. */
@@ -27,7 +26,6 @@ class OutputLocationsTest {
   }
 
   @Test
-  @ExpectedToFail("A registration is one log entry, which limits the report after a restore.")
   void remembersEveryLocationSinceABackup(@TempDir Path directory) throws IOException {
     var locations = new OutputLocations(FileDisk.open(directory), new IdlePool());
 

@@ -109,6 +109,11 @@ public final class DirectiveSender {
             .forEach(binding -> joinerDeliveries.add(() -> sendAssignment(updated, binding)));
         attempt = updated;
         changed = true;
+      } else if (hasNewPublicationStep(attempt.stage(), stage)) {
+        attempt =
+            new PublishedAttempt(
+                stage, attempt.liveMembers(), attempt.assignment(), attempt.startNanos());
+        changed = true;
       }
       current.put(stage.getAttemptId(), attempt);
     }
@@ -123,6 +128,14 @@ public final class DirectiveSender {
     }
     // A joiner accepts its assignment only after a directive that lists its binding.
     joinerDeliveries.forEach(Runnable::run);
+  }
+
+  /** A worker stores the position of a directive, and so reveals a restore that has lost it. */
+  private static boolean hasNewPublicationStep(JobStage published, JobStage stage) {
+    Manifest checkpoint = stage.getRecord().getCheckpoint();
+    return checkpoint.getChecksOutputOrder()
+        && !checkpoint.getIsOutputRenamed()
+        && stage.getAttempt().getNextSequence() != published.getAttempt().getNextSequence();
   }
 
   public void requestReplies(List<WorkerInfo> workers) {
