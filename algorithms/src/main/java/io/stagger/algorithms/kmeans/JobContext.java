@@ -41,8 +41,9 @@ final class JobContext {
 
   final CentroidCopier centroidCopier = new CentroidCopier();
 
+  final CacheBudget budget;
+
   private final Multiplier multiplier;
-  private final CacheBudget budget;
 
   JobContext(
       KMeansSettings settings,

@@ -23,6 +23,9 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
 
   private static final long MAX_BOUND_BYTES = 48 << 20;
 
+  /** Two labels, an entry of the search's row order, and a distance. */
+  private static final long STATE_BYTES_PER_ROW = 3 * Integer.BYTES + Float.BYTES;
+
   private final PointPartition partition;
   private final JobContext context;
   private final PointRows points;
@@ -55,6 +58,7 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
             ? null
             : context.sample.selectRows(partition.firstRow(), partition.rowCount());
     sampledPoints = sample == null ? points : points.selectRows(sample.rows());
+    context.budget.reserveState(this, STATE_BYTES_PER_ROW * partition.rowCount());
     combinedLabels = new int[partition.rowCount()];
     Arrays.fill(combinedLabels, NO_LABEL);
     combinedInertia = new long[context.inertiaFormat.getRowLength()];

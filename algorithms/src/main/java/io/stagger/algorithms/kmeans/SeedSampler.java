@@ -25,6 +25,7 @@ final class SeedSampler {
     this.points = points;
     this.firstRow = firstRow;
     this.context = context;
+    context.budget.reserveState(this, (long) Double.BYTES * points.getRowCount());
   }
 
   RowTable getSums() {

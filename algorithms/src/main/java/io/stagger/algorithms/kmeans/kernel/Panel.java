@@ -16,6 +16,9 @@ public final class Panel {
   /** The size of a row of words or of products. */
   static final long ROW_BYTES = (long) WIDTH * Integer.BYTES;
 
+  /** The object, a reference to it, and the headers of its six arrays. */
+  private static final int OBJECT_BYTES = 96 + 8 + 6 * 16;
+
   /** Word w of a column is at {@code w * WIDTH + column}. */
   final int[] words;
 
@@ -57,7 +60,7 @@ public final class Panel {
 
   public static long estimateBytes(
       Multiplier multiplier, boolean hasRemainder, @Nullable Projection projection) {
-    return (multiplier.getWordCount() + 6L) * ROW_BYTES * (hasRemainder ? 2 : 1)
+    return ((multiplier.getWordCount() + 5L) * ROW_BYTES + OBJECT_BYTES) * (hasRemainder ? 2 : 1)
         + (projection == null ? 0 : estimateBytes(projection.multiplier, false, null));
   }
 

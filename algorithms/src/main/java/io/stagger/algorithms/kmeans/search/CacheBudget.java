@@ -66,8 +66,8 @@ public final class CacheBudget {
 
   /**
    * Returns a job's view of the budget of this process. A worker's heap limit is all of its memory,
-   * so caches, {@code modelBytes} and native memory, which holds the points, share it with some
-   * room for garbage.
+   * so caches, the state of the points, {@code modelBytes} and native memory, which holds the
+   * points, share it with some room for garbage.
    */
   public static CacheBudget createForJob(long modelBytes) {
     long heapBytes = Runtime.getRuntime().maxMemory();
@@ -82,6 +82,16 @@ public final class CacheBudget {
         true);
   }
 
+  /**
+   * Counts {@code byteCount} of state that is no cache until {@code owner} is collected, and evicts
+   * the caches that then exceed the budget.
+   */
+  public void reserveState(Object owner, long byteCount) {
+    usedBytes.addAndGet(byteCount);
+    registerCache(owner, byteCount);
+    while (usedBytes.get() > maxBytes - nativeBytes.getAsLong() && evictCache()) {}
+  }
+
   /** Returns whether caches may be as large as the points. */
   boolean isAmple() {
     return nativeBytes.getAsLong() <= maxBytes / 2;
@@ -93,12 +103,9 @@ public final class CacheBudget {
    */
   <T> SoftReference<T> admitCache(T cache, long byteCount) {
     while (!reserveBytes(byteCount, minBytes)) {
-      EvictableCache evicted = evictableCaches.pollLast();
-      if (evicted == null) {
+      if (!evictCache()) {
         return refuseCache();
       }
-      evicted.reference().clear();
-      evicted.reservation().clean();
     }
     registerCache(cache, byteCount);
     return new SoftReference<>(cache);
@@ -137,6 +144,15 @@ public final class CacheBudget {
     }
     usedBytes.addAndGet(-byteCount);
     return false;
+  }
+
+  private boolean evictCache() {
+    EvictableCache evicted = evictableCaches.pollLast();
+    if (evicted != null) {
+      evicted.reference().clear();
+      evicted.reservation().clean();
+    }
+    return evicted != null;
   }
 
   private Cleaner.Cleanable registerCache(Object cache, long byteCount) {
