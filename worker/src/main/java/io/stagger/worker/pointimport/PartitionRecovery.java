@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /**
  * The partitions of which this worker is the intended second holder. If an owner is lost before the
@@ -62,18 +61,24 @@ final class PartitionRecovery {
   }
 
   private void recoverPartition(ImportedPartition partition, PartitionRereader rereader) {
-    Consumer<BlockContent> onContent =
-        content -> {
-          loadingCount--;
-          replication.addPartition(partition, content, () -> {});
-        };
     loadingCount++;
     BlockId id = partition.getBlock().getId();
     if (blocks.isLocal(id) || redirectedBlocks.containsKey(id)) {
-      blocks.mapBlock(redirectedBlocks.getOrDefault(id, partition.getBlock()), onContent);
+      blocks.mapBlock(
+          redirectedBlocks.getOrDefault(id, partition.getBlock()),
+          content -> addLoadedPartition(partition, content, () -> {}));
     } else {
       rereader.requestPartition(
-          partition, content -> onContent.accept(BlockContent.ofMemory(content)));
+          partition,
+          content ->
+              addLoadedPartition(
+                  partition, BlockContent.ofMemory(content), rereader::releasePermit));
     }
+  }
+
+  private void addLoadedPartition(
+      ImportedPartition partition, BlockContent content, Runnable onAccepted) {
+    loadingCount--;
+    replication.addPartition(partition, content, onAccepted);
   }
 }

@@ -8,15 +8,20 @@ import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.stage.StageControl;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Reads a partition from the input again, on a live worker whose host has its files. */
+/**
+ * Reads a partition from the input again, on a live worker whose host has its files. As in the
+ * first read, each thread has at most one partition that replication has not accepted.
+ */
 final class PartitionRereader {
   /** The input files, as this worker can read them. */
   interface Source {
@@ -34,6 +39,8 @@ final class PartitionRereader {
   private final StageControl control;
   private final Source source;
   private final Map<BlockId, Request> requests = new LinkedHashMap<>();
+  private final Queue<Runnable> queuedReads = new ArrayDeque<>();
+  private int permitCount;
 
   PartitionRereader(
       Topology topology, Channel<PointImportMessage> channel, StageControl control, Source source) {
@@ -41,10 +48,31 @@ final class PartitionRereader {
     this.channel = channel;
     this.control = control;
     this.source = source;
+    permitCount = Math.max(1, topology.getWorker(topology.getLocalWorker()).getThreadCount());
   }
 
-  /** Restarts the stage if no live worker can read {@code partition}. */
+  /**
+   * Restarts the stage if no live worker can read {@code partition}. {@link #releasePermit} must
+   * follow {@code onContent}, once there is memory for another partition.
+   */
   void requestPartition(ImportedPartition partition, Consumer<MemorySegment> onContent) {
+    queuedReads.add(() -> startRead(partition, onContent));
+    startQueuedReads();
+  }
+
+  void releasePermit() {
+    permitCount++;
+    startQueuedReads();
+  }
+
+  private void startQueuedReads() {
+    while (permitCount > 0 && !queuedReads.isEmpty()) {
+      permitCount--;
+      queuedReads.remove().run();
+    }
+  }
+
+  private void startRead(ImportedPartition partition, Consumer<MemorySegment> onContent) {
     int localWorker = topology.getLocalWorker();
     OptionalInt reader =
         IntStream.range(0, topology.getWorkerCount())
@@ -67,7 +95,7 @@ final class PartitionRereader {
     for (Request request : List.copyOf(requests.values())) {
       if (!topology.isLive(request.reader())) {
         requests.remove(request.partition().getBlock().getId());
-        requestPartition(request.partition(), request.onContent());
+        startRead(request.partition(), request.onContent());
       }
     }
   }

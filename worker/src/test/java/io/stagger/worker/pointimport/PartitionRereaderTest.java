@@ -30,6 +30,8 @@ class PartitionRereaderTest {
   /** The content of each reply, which is the index of its reader. */
   private final List<Integer> replies = new ArrayList<>();
 
+  private final List<RereadingStage> stages = new ArrayList<>();
+
   PartitionRereaderTest() {
     harness.startAttempt(
         StageAssignment.newBuilder().setKind(StageKind.STAGE_KIND_IMPORT), RereadingStage::new);
@@ -51,6 +53,20 @@ class PartitionRereaderTest {
     assertThat(replies).containsExactly(4);
   }
 
+  @Test
+  void eachThreadHasOnePartitionThatIsNotAccepted() {
+    RereadingStage stage = stages.getFirst();
+    for (int index = 1; index < 40; index++) {
+      stage.requestPartition(index);
+    }
+    harness.getSimulator().runFor(READ_TIME.multipliedBy(3));
+    assertThat(replies).hasSize(stage.getThreadCount());
+
+    stage.rereader.releasePermit();
+    harness.getSimulator().runFor(READ_TIME.multipliedBy(3));
+    assertThat(replies).hasSize(stage.getThreadCount() + 1);
+  }
+
   private final class RereadingStage extends RuntimeStage implements PartitionRereader.Source {
     private final PartitionRereader rereader;
 
@@ -66,10 +82,20 @@ class PartitionRereaderTest {
       messenger.setReceiver(
           Envelope.Channel.CONTROL, PointImportMessage.parser(), rereader::handleMessage);
       if (topology.getLocalWorker() == 0) {
-        rereader.requestPartition(
-            ImportedPartition.getDefaultInstance(),
-            content -> replies.add((int) content.get(ValueLayout.JAVA_BYTE, 0)));
+        stages.add(this);
+        requestPartition(0);
       }
+    }
+
+    void requestPartition(int index) {
+      ImportedPartition.Builder partition = ImportedPartition.newBuilder();
+      partition.getBlockBuilder().getIdBuilder().setIndex(index);
+      rereader.requestPartition(
+          partition.build(), content -> replies.add((int) content.get(ValueLayout.JAVA_BYTE, 0)));
+    }
+
+    int getThreadCount() {
+      return topology.getWorker(0).getThreadCount();
     }
 
     @Override
