@@ -34,13 +34,21 @@ final class MemoryGuard implements AutoCloseable {
   private static final Duration CONCURRENT_CHECK_INTERVAL = Duration.ofMillis(50);
   private static final Duration PAUSING_CHECK_INTERVAL = Duration.ofMillis(250);
 
+  private static final Duration MIN_CHECK_INTERVAL = Duration.ofMillis(5);
+
+  /** About the rate at which a few threads touch new pages. */
+  private static final long MAX_GROWTH_BYTES_PER_MILLISECOND = 4 << 20;
+
+  /** Below this, the JVM's own memory and a job's live data can exceed the limit. */
+  private static final long MIN_BOUNDED_LIMIT_BYTES = 320 << 20;
+
   /** Leaves room for the allocations that a check and a collection take to notice and undo. */
   private static final double MAX_ANONYMOUS_FRACTION = 0.9;
 
   /** Above this occupancy, further allocations would soon grow the heap. */
   private static final double MAX_OLD_OCCUPANCY = 0.8;
 
-  private static final int MIN_FREE_PERCENT = 10;
+  private static final int MIN_FREE_PERCENT = 2;
 
   /** Above {@link #MAX_OLD_OCCUPANCY}'s complement, so that the heap need not grow again. */
   private static final int STEADY_FREE_PERCENT = 30;
@@ -54,6 +62,7 @@ final class MemoryGuard implements AutoCloseable {
   private volatile boolean closed;
 
   private long checkedAllocatedBytes;
+  private long anonymousBytes;
 
   /** The minimum since the last collection, which approximates the live size. */
   private long minOldBytes;
@@ -84,11 +93,10 @@ final class MemoryGuard implements AutoCloseable {
   }
 
   private void runChecks() {
-    Duration interval =
-        memory.isCollectorConcurrent() ? CONCURRENT_CHECK_INTERVAL : PAUSING_CHECK_INTERVAL;
     while (!closed) {
       try {
-        boolean isRequested = releaseRequests.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS);
+        boolean isRequested =
+            releaseRequests.tryAcquire(computeCheckIntervalMillis(), TimeUnit.MILLISECONDS);
         checkMemory(releaseRequests.drainPermits() > 0 || isRequested);
       } catch (OutOfMemoryError _) {
         // The task that filled the heap gets the same error, and reports it.
@@ -96,6 +104,21 @@ final class MemoryGuard implements AutoCloseable {
         return;
       }
     }
+  }
+
+  /**
+   * Returns a time in which the process cannot grow to its limit. A small worker is always near
+   * that, and a thousand of them may share a machine.
+   */
+  long computeCheckIntervalMillis() {
+    Duration maxInterval =
+        memory.isCollectorConcurrent() ? CONCURRENT_CHECK_INTERVAL : PAUSING_CHECK_INTERVAL;
+    return limitBytes < MIN_BOUNDED_LIMIT_BYTES
+        ? maxInterval.toMillis()
+        : Math.clamp(
+            (limitBytes - anonymousBytes) / MAX_GROWTH_BYTES_PER_MILLISECOND,
+            MIN_CHECK_INTERVAL.toMillis(),
+            maxInterval.toMillis());
   }
 
   /**
@@ -111,6 +134,7 @@ final class MemoryGuard implements AutoCloseable {
     }
     checkedAllocatedBytes = allocatedBytes;
     Usage usage = memory.measureUsage();
+    anonymousBytes = usage.anonymous();
     minOldBytes = Math.min(minOldBytes, usage.oldUsed());
     minAnonymousBytes = Math.min(minAnonymousBytes, usage.anonymous());
     long growthBytes = usage.anonymous() - minAnonymousBytes;

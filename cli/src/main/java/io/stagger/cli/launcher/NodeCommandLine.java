@@ -2,6 +2,7 @@ package io.stagger.cli.launcher;
 
 import io.stagger.cli.logging.LogConfiguration;
 import io.stagger.cli.warmup.ResidentMemory;
+import io.stagger.worker.dataset.IterationMemory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -110,10 +111,10 @@ final class NodeCommandLine {
             "-D" + NodeMain.MEMORY_PROPERTY + "=" + settings.getWorkerMemoryBytes() / MIB + "m",
             "-Xmx" + computeMaxHeapBytes(dataBytes) / MIB + "m",
             "-XX:ActiveProcessorCount=" + threadCount));
-    if (threadCount == 1 || dataBytes < SMALL_WORKER_BYTES) {
-      command.add("-XX:+UseSerialGC");
-    } else {
+    if (IterationMemory.hasHeapRegions(settings.getJobMemoryBytes(), threadCount)) {
       command.addAll(List.of("-XX:+UseG1GC", toOptionFileArgument("multi-thread-worker.options")));
+    } else {
+      command.addAll(List.of("-XX:+UseSerialGC", toOptionFileArgument("serial-collector.options")));
     }
     if (threadCount == 1) {
       command.add(toOptionFileArgument("one-thread-worker.options"));
@@ -125,9 +126,7 @@ final class NodeCommandLine {
     }
     if (dataBytes < SMALL_WORKER_BYTES) {
       command.addAll(List.of("-Xms16m", "-Xmn8m", "-XX:TrimNativeHeapInterval=10000"));
-      command.addAll(
-          List.of(
-              "-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=25", "-XX:MarkSweepDeadRatio=0"));
+      command.addAll(List.of("-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=25"));
       // One pool of network buffers, in chunks of 512 KiB.
       command.addAll(
           List.of(
@@ -139,7 +138,7 @@ final class NodeCommandLine {
     } else {
       // The first access to a page costs more than the collections that a larger young generation
       // saves.
-      long youngMib = Math.min(dataBytes / (threadCount == 1 ? 8 : 16) / MIB, 128L * threadCount);
+      long youngMib = Math.min(dataBytes / 16 / MIB, 128L * threadCount);
       long initialMib = Math.min(dataBytes / 3 / MIB, 768L * threadCount);
       command.addAll(List.of("-Xms" + initialMib + "m", "-Xmn" + youngMib + "m"));
 
@@ -148,7 +147,9 @@ final class NodeCommandLine {
           settings.isWarmUpEnabled()
               ? ":" + ResidentMemory.formatTunables(settings.getNativePoolBytes())
               : "";
-      environment.putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1" + poolTunables);
+      // Each further arena would hold huge pages of its own, and the warm-up's pool must be shared.
+      environment.putIfAbsent(
+          "GLIBC_TUNABLES", "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1" + poolTunables);
     }
   }
 

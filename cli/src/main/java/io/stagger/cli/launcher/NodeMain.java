@@ -160,8 +160,8 @@ public final class NodeMain {
         settings.isLocal()
             ? settings.values().getOrDefault("failure-domain", node.id())
             : settings.getMachineFailureDomain(),
-        settings.getWorkerThreadCount(),
-        (long) (JOB_MEMORY_FRACTION * settings.getWorkerDataBytes()),
+        settings.getComputeThreadCount(),
+        settings.getJobMemoryBytes(),
         settings.getList("allowed-root"),
         settings.isEphemeral());
   }

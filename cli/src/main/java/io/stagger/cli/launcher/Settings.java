@@ -33,6 +33,11 @@ public record Settings(Map<String, String> values) {
   private static final long MIN_WORKER_BYTES = 96 * MIB;
   private static final long MIN_WARM_UP_BYTES = 1536 * MIB;
   private static final long JVM_OVERHEAD_BYTES = 48 * MIB;
+  private static final long IDLE_HEAP_BYTES = 14 * MIB;
+
+  /** A thread that parses holds about half of this, whatever the size of its task. */
+  private static final long MIN_BYTES_PER_THREAD = 12 * MIB;
+
   private static final int DEFAULT_WORKER_PORT = 7410;
 
   private static final Pattern HEAP_OPTION =
@@ -166,6 +171,18 @@ public record Settings(Map<String, String> values) {
   /** Returns what one worker may allocate, heap and native memory together. */
   long getWorkerDataBytes() {
     return Math.min(getWorkerMemoryBytes() - JVM_OVERHEAD_BYTES, getHeapLimitBytes());
+  }
+
+  /** Below 175 MiB, an idle worker's heap would take most of what the fraction leaves. */
+  long getJobMemoryBytes() {
+    long dataBytes = getWorkerDataBytes();
+    return Math.min(
+        (long) (NodeMain.JOB_MEMORY_FRACTION * dataBytes), (dataBytes - IDLE_HEAP_BYTES) / 10 * 9);
+  }
+
+  /** Returns {@code worker-threads}, unless the memory for jobs lacks their buffers. */
+  int getComputeThreadCount() {
+    return Math.clamp(getJobMemoryBytes() / MIN_BYTES_PER_THREAD, 1, getWorkerThreadCount());
   }
 
   String getMachineFailureDomain() throws IOException {

@@ -28,8 +28,7 @@ public final class ResidentMemory {
    * do not fit in it are mapped apart, and so return to the system when they are freed.
    */
   public static String formatTunables(long poolBytes) {
-    return "glibc.malloc.arena_max=1:glibc.malloc.mmap_threshold=8388608:glibc.malloc.trim_threshold="
-        + poolBytes / 2 * 3;
+    return "glibc.malloc.mmap_threshold=8388608:glibc.malloc.trim_threshold=" + poolBytes / 2 * 3;
   }
 
   static void touchNativePool(long poolBytes, BooleanSupplier isCancelled) {

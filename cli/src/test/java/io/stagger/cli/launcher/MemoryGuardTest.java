@@ -118,6 +118,17 @@ class MemoryGuardTest {
   }
 
   @Test
+  void burstOfGarbageBetweenTwoChecksStaysWithinTheLimit() {
+    memory.isConcurrent = false;
+    memory.liveBytes = 3500 * MIB;
+    for (int index = 0; index < 100; index++) {
+      guard.checkMemory(false);
+      memory.garbageBytes += 3 * MIB * guard.computeCheckIntervalMillis();
+      assertThat(memory.measureUsage().anonymous()).isLessThan(LIMIT_BYTES);
+    }
+  }
+
+  @Test
   void idleProcessIsMeasuredOnce() {
     memory.liveBytes = 100 * MIB;
     for (int index = 0; index < 100; index++) {

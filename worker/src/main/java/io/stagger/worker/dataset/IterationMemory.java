@@ -29,12 +29,15 @@ public final class IterationMemory {
 
   private static final int ARRAY_HEADER_BYTES = 16;
 
-  /** The launcher selects G1 for a worker with several threads from about this memory for jobs. */
-  private static final long MIN_REGION_WORKER_BYTES = 400 << 20;
+  /**
+   * The memory for jobs of a worker of 1.5 GiB. A smaller one has no room for G1's tables and
+   * partly filled regions; see journal/worker-memory.md.
+   */
+  private static final long MIN_REGION_WORKER_BYTES = 1190 << 20;
 
   private IterationMemory() {}
 
-  /** Returns whether a worker of that size needs {@link #estimateRegionBytes}. */
+  /** Returns whether a worker of that size uses G1, and so needs {@link #estimateRegionBytes}. */
   public static boolean hasHeapRegions(long memoryBytes, int threadCount) {
     return threadCount > 1 && memoryBytes >= MIN_REGION_WORKER_BYTES;
   }
