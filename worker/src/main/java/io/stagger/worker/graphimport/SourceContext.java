@@ -30,6 +30,11 @@ record SourceContext(
   }
 
   @Override
+  public void reserveMemory(long byteCount) {
+    context.reserveMemory(byteCount);
+  }
+
+  @Override
   public List<Piece> getPieces(int inputIndex) {
     return context.getPieces(inputIndex);
   }

@@ -13,6 +13,12 @@ public interface TaskContext {
   default void checkCancelled() {}
 
   /**
+   * Announces that the task is about to use {@code byteCount} of heap. If that is too much to share
+   * the worker, it waits for the other tasks, and then runs alone.
+   */
+  default void reserveMemory(long byteCount) {}
+
+  /**
    * Fills {@code batch} with the next rows of the split whose index is that of the task, and
    * returns false after the last. Only for a pipeline's first phase.
    */

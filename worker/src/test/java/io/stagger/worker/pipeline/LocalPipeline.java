@@ -25,7 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class LocalPipeline {
   /** The totals of one phase. */
   public record PhaseStatistics(
-      int taskCount, long cpuNanos, long pieceCount, long outputBytes, long maxInputBytes) {}
+      int taskCount,
+      long cpuNanos,
+      long pieceCount,
+      long outputBytes,
+      long maxInputBytes,
+      long maxReservedBytes) {}
 
   private final IntFunction<Predicate<EdgeBatch>> splitOpener;
   private final boolean checksDeterminism;
@@ -73,7 +78,8 @@ public final class LocalPipeline {
               runs.stream().mapToLong(run -> run.cpuNanos).sum(),
               pieces.size(),
               pieces.stream().mapToLong(Piece::length).sum(),
-              runs.stream().mapToLong(run -> run.inputBytes).max().orElse(0)));
+              runs.stream().mapToLong(run -> run.inputBytes).max().orElse(0),
+              runs.stream().mapToLong(run -> run.reservedBytes).max().orElse(0)));
       step =
           phase.planNextStep(phase.reduceSummaries(runs.stream().map(run -> run.summary).toList()));
     }
@@ -131,6 +137,7 @@ public final class LocalPipeline {
     private final byte[] summary;
     private final int maxWriteCount;
     private int writeCount;
+    private long reservedBytes;
     private @Nullable Predicate<EdgeBatch> reader;
 
     Run(Phase phase, int task, int maxWriteCount) {
@@ -142,6 +149,11 @@ public final class LocalPipeline {
       summary = phase.runTask(task, this);
       cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
       inputs.clear();
+    }
+
+    @Override
+    public void reserveMemory(long byteCount) {
+      reservedBytes = byteCount;
     }
 
     private List<Piece> collectPieces(InputRange range) {

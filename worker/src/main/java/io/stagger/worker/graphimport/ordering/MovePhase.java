@@ -40,7 +40,7 @@ final class MovePhase extends RangePhase {
   public byte[] runTask(int task, TaskContext context) {
     IdPool pool = plan.createPool();
     PageCodec codec = new PageCodec(pool);
-    EdgeRuns runs = codec.readPages(edges.getPieces(context), plan.weighted());
+    EdgeRuns runs = codec.readPages(plan.admitPages(edges, context), plan.weighted());
     runs.addVertices(pool.readIdArray(danglingIds.openPiece(context)));
     runs.keys = keys.readLongs(context);
     int[] rangeByRun =

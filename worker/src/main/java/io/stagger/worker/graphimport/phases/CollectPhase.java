@@ -102,6 +102,7 @@ final class CollectPhase implements Phase {
     boolean weighted = plan.getSettings().weighted();
     List<Piece> pieces =
         pages.selectPages(range, PageCodec.listPieces(context, 0, listInputs(range).size()));
+    new HubAdmission(plan).admitPages(pieces, context);
     RankedEdges ranked = null;
     if (claimsSources) {
       ranked = RankedEdges.rankInKeyOrder(pieces, pool, weighted);

@@ -122,6 +122,7 @@ final class RoutePhase implements Phase {
             plan.splitters(),
             plan.edgeCount(),
             pages,
+            new HubAdmission(plan)::admitPages,
             plan.countRows(SplitKind.ORDER_HINTS),
             range -> InputRange.ofPartition(NAME, HINT_PAGES, range),
             keyedPages ->

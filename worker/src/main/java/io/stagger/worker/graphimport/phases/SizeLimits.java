@@ -16,6 +16,10 @@ record SizeLimits(long workerMemoryBytes, long maxBlockBytes) {
     this(settings.workerMemoryBytes(), settings.maxBlockBytes());
   }
 
+  static long estimateMemoryBytes(long edgeCount, boolean weighted) {
+    return edgeCount * (MEMORY_BYTES_PER_OUT_EDGE + (weighted ? 2 * Double.BYTES : 0));
+  }
+
   long getMaxOutDegree() {
     return Math.min(workerMemoryBytes / MEMORY_BYTES_PER_OUT_EDGE, getBlockOutDegree());
   }

@@ -44,6 +44,9 @@ final class TaskQueue {
    */
   private static final double RUNNING_BYTES_PER_LOADED_BYTE = 1.5;
 
+  /** Likewise for what a task reserves. Dense ids make the input of a hub small. */
+  private static final double RESERVED_BYTES_PER_LOADED_BYTE = 4.5;
+
   private enum State {
     QUEUED,
     LOADING,
@@ -88,6 +91,7 @@ final class TaskQueue {
   private final PipelineHost host;
   private final StepChain chain;
   private final OutputStore store;
+  private final TaskMemory memory;
   private final InputFetcher fetcher;
   private final BlockWriter blockWriter;
   private final long maxLoadedBytes;
@@ -123,6 +127,8 @@ final class TaskQueue {
     this.blockWriter = blockWriter;
     this.maxLoadedBytes = maxLoadedBytes;
     maxRunningBytes = (long) (RUNNING_BYTES_PER_LOADED_BYTE * (double) maxLoadedBytes);
+    memory =
+        new TaskMemory(store, (long) (RESERVED_BYTES_PER_LOADED_BYTE * (double) maxLoadedBytes));
     this.reporter = reporter;
   }
 
@@ -321,6 +327,7 @@ final class TaskQueue {
             entry.ranges,
             batch,
             store,
+            memory,
             entry.inputBytes > maxRunningBytes,
             entry.isAuxiliary);
     entry.state = State.RUNNING;

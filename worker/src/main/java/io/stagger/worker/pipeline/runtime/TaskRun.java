@@ -42,6 +42,7 @@ final class TaskRun implements TaskContext {
   private final List<InputRange> ranges;
   private final InputBatch batch;
   private final OutputStore store;
+  private final TaskMemory memory;
   private final boolean isOversized;
   private final boolean isAuxiliary;
   private final OutputWriter writer;
@@ -58,6 +59,7 @@ final class TaskRun implements TaskContext {
       List<InputRange> ranges,
       InputBatch batch,
       OutputStore store,
+      TaskMemory memory,
       boolean isOversized,
       boolean isAuxiliary) {
     this.isAuxiliary = isAuxiliary;
@@ -66,6 +68,7 @@ final class TaskRun implements TaskContext {
     this.ranges = ranges;
     this.batch = batch;
     this.store = store;
+    this.memory = memory;
     writer = store.createWriter(key.phase(), key.task());
   }
 
@@ -80,12 +83,13 @@ final class TaskRun implements TaskContext {
 
   Outcome runBody(Function<TaskContext, byte[]> body) {
     try (writer) {
+      memory.startRun();
       checkCancelled();
       if (isAuxiliary && !store.hasSpareSpace()) {
         return new SpillFailed("no space for the output of a repeated producer");
       }
       if (isOversized) {
-        store.revokeMemory();
+        memory.reserveAll();
       }
       ranges.forEach(range -> inputs.add(batch.collectPieces(range, store)));
       byte[] summary = body.apply(this);
@@ -109,7 +113,7 @@ final class TaskRun implements TaskContext {
       return new SpillFailed(String.valueOf(e.getMessage()));
     } finally {
       inputs.clear();
-      store.restoreMemory();
+      memory.endRun();
     }
   }
 
@@ -118,6 +122,12 @@ final class TaskRun implements TaskContext {
     if (isCancelled) {
       throw new CancellationException();
     }
+  }
+
+  @Override
+  public void reserveMemory(long byteCount) {
+    memory.reserveBytes(byteCount);
+    checkCancelled();
   }
 
   @Override

@@ -91,6 +91,10 @@ final class PipelineFixture {
   long workerMemoryBytes = 1 << 30;
   long taskMemoryBytes = 1 << 28;
   long maxBlockBytes = 1 << 30;
+
+  /** The complete phases of the last import, also if it has failed. */
+  Map<String, PhaseStatistics> statistics = Map.of();
+
   private final Map<Integer, Integer> openCounts = new ConcurrentHashMap<>();
   private final List<Split> splits = new ArrayList<>();
   private final List<List<Row>> rowsBySplit = new ArrayList<>();
@@ -128,6 +132,7 @@ final class PipelineFixture {
             /* minUnitCount= */ 0,
             new JobParameters(tuning, Map.of()));
     LocalPipeline pipeline = new LocalPipeline(this::openSplit, checksDeterminism);
+    statistics = pipeline.getStatistics();
     Step.Completion completion =
         pipeline.runPipeline(decorator.apply(GraphPipeline.createFirstPhase(settings)));
     StoredGraphMetadata metadata =

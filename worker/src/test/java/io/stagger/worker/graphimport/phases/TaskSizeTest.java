@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that skewed graphs give tasks and units of bounded size, or a refusal. */
 class TaskSizeTest {
@@ -135,6 +136,36 @@ class TaskSizeTest {
     fixture.maxBlockBytes = blockBytes;
 
     assertThatThrownBy(fixture::importGraph).hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsAHubAboveTheLimitBeforeATaskDecodesItsRange(boolean textIds) {
+    PipelineFixture fixture = createHubFixture(64 * 70_000);
+    fixture.textIds = textIds;
+
+    assertThatThrownBy(fixture::importGraph)
+        .hasMessageContaining(
+            "vertex 7 has 100000 out-edges, but the limit on these workers is 70000");
+    assertThat(fixture.statistics).containsOnlyKeys(ParsePhase.NAME, RoutePhase.NAME);
+  }
+
+  @Test
+  void tasksOfAHubWithDenseIdsReserveItsMemory() {
+    Result result = createHubFixture(64 * 100_000).importGraph();
+
+    assertThat(List.of("sample", "move", CollectPhase.NAME))
+        .allSatisfy(phase ->
+            assertThat(result.statistics().get(phase).maxReservedBytes())
+                .isGreaterThanOrEqualTo(64 * 100_000));
+  }
+
+  private static PipelineFixture createHubFixture(long workerMemoryBytes) {
+    PipelineFixture fixture =
+        createFixture(120_000, edge -> new Row(edge % 6 == 0 ? 8 + edge : 7, edge));
+    fixture.tuning.put("partitioner", "cluster");
+    fixture.workerMemoryBytes = workerMemoryBytes;
+    return fixture;
   }
 
   @Test
