@@ -88,7 +88,10 @@ def test_vertices_may_keep_the_row_numbers_of_a_selection():
 
 @pytest.mark.parametrize(
     ("teleport", "message"),
-    [(["13", "25"], "must map ids to numbers"), ([("1", 1), ("2", 1), ("1", 2)], "2 rows for id 1")],
+    [
+        (["13", "25"], "must map ids to numbers"),
+        ([("1", 1), ("2", 1), ("1", 2)], "2 rows for id 1"),
+    ],
 )
 def test_teleport_needs_one_number_for_each_id(teleport, message):
     with pytest.raises(stagger.StaggerError, match=message):
