@@ -6,6 +6,8 @@ import io.stagger.transport.proto.JobSpec;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SubmissionScenarioTest extends ShortageScenario {
@@ -16,6 +18,19 @@ class SubmissionScenarioTest extends ShortageScenario {
     String jobId = submitJob(workload.createSpec().putParameters("damping", "85"));
 
     assertThat(awaitEnd(jobId).getAccepted()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"wcc, option undirected", "sssp, option weighted"})
+  void aGraphJobWithoutItsImportOptionIsNotAccepted(String algorithm, String message) {
+    startCluster(2, LARGE_MEMORY_BYTES);
+    JobSpec.Builder spec = workload.createSpec().setAlgorithm(algorithm).clearParameters();
+    spec.getInputBuilder().removeOptions("undirected").removeOptions("weighted");
+
+    var job = awaitEnd(submitJob(spec));
+
+    assertThat(job.getFailure().getMessage()).contains(message);
+    assertThat(job.getAccepted()).isFalse();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.stagger.api.exact.ExactRoundAlgorithm;
 import io.stagger.api.fixedpoint.FixedPointAlgorithm;
 import io.stagger.api.fixedpoint.LargeGraphAlgorithm;
 import io.stagger.api.fixedpoint.LargeGraphSummary;
+import io.stagger.formats.ReadOptions;
 import io.stagger.transport.Attachments;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSpec;
@@ -25,11 +26,6 @@ import java.util.Set;
 /** Finds a job's algorithm, among the built-in ones or in the job's own jar. */
 final class AlgorithmLoader {
   private static final String JAR_ATTACHMENT = "jar";
-
-  /** Every built-in graph algorithm can run on it. */
-  private static final LargeGraphSummary PLACEHOLDER_GRAPH =
-      new LargeGraphSummary(
-          1, 1, /* textIds= */ false, /* weighted= */ true, /* undirected= */ true, Map.of());
 
   private AlgorithmLoader() {}
 
@@ -54,14 +50,15 @@ final class AlgorithmLoader {
   }
 
   /**
-   * Rejects the arguments of a built-in graph algorithm that are wrong for every graph, so that the
-   * job fails before its import and is never accepted. A jar's code runs only in the iteration.
+   * Rejects the arguments of a built-in graph algorithm that are wrong whatever the files hold, so
+   * that the job fails before its import and is never accepted. A jar's code runs only in the
+   * iteration.
    */
   static void checkBuiltInGraphJob(JobSpec spec) {
     if (spec.getDatasetKind() != DatasetKind.DATASET_KIND_GRAPH
         || spec.getAlgorithm().isEmpty()
         || spec.getListingOnly()
-        || !Attachments.listBlocks(spec).isEmpty()) {
+        || Attachments.listBlocks(spec).containsKey(JAR_ATTACHMENT)) {
       return;
     }
     var parameters = new JobParameters(spec.getParametersMap(), Map.of());
@@ -69,7 +66,11 @@ final class AlgorithmLoader {
     checkInputKind(algorithm, spec);
     checkArgumentNames(algorithm, spec);
     if (algorithm instanceof LargeGraphAlgorithm graphAlgorithm) {
-      var _ = graphAlgorithm.createJob(parameters, PLACEHOLDER_GRAPH);
+      ReadOptions options = ReadOptions.parse(spec.getInput().getOptionsMap());
+      var placeholder =
+          new LargeGraphSummary(
+              1, 1, /* textIds= */ false, options.weighted(), options.undirected(), Map.of());
+      var _ = graphAlgorithm.createJob(parameters, placeholder);
     }
   }
 
