@@ -240,7 +240,7 @@ class Client:
                 raise
             # A lookup or an upload is refused before the cluster has seen the key.
             for job in self.list_jobs() if request.attachments or request.init_source else []:
-                if job.idempotency_key == key and job.accepted:
+                if job.idempotency_key == key and (job.accepted or not job.has_ended):
                     if ARGUMENTS not in job.fingerprints:
                         raise _describe_unknown_outcome(error, key) from None
                     check_arguments(job, request)
