@@ -6,6 +6,7 @@ import io.stagger.coordinator.raft.proto.PeerStatus;
 import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VoteGuardTest {
   private static final PeerStatus CURRENT =
@@ -25,6 +26,16 @@ class VoteGuardTest {
     assertThat(guard.allowsLeader(100)).isFalse();
     assertThat(guard.allowsVote(100, TermIndex.valueOf(100, 100), true)).isFalse();
     guard.compareLogs(List.of(CURRENT, CURRENT, RESTARTED, RESTARTED), false);
+    assertThat(guard.hasComparedLogs()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("With two old disks among the four, the statuses are the same.")
+  void fourOfFiveRestartedMembersElectALeader() {
+    var guard = new VoteGuard(5);
+
+    guard.compareLogs(List.of(RESTARTED, RESTARTED, RESTARTED), false);
+
     assertThat(guard.hasComparedLogs()).isTrue();
   }
 
