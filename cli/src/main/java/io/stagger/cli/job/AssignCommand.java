@@ -44,9 +44,11 @@ public final class AssignCommand extends AlgorithmCommand {
       }
       InitialCentroids.checkSurvivesOutput(centroidLocation, output);
     }
-    List<InputFile> files = CentroidFiles.listCurrentFiles(centroidLocation, catalogSource.get());
-    PointMatrix centroids =
-        InitialCentroids.readFiles("centroids", files, input, inputOptions, sideOptions);
+    CentroidFiles.Centroids current =
+        InitialCentroids.readCurrent(
+            "centroids", centroidLocation, catalogSource.get(), input, inputOptions, sideOptions);
+    List<InputFile> files = current.files();
+    PointMatrix centroids = current.matrix();
     JobRequest request =
         JobRequest.forAlgorithm("assign", InputKind.POINTS)
             .putParameter("k", centroids.rowCount())

@@ -4,15 +4,18 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.client.OutputCatalog;
 import io.stagger.client.RecordedOutput;
+import io.stagger.client.model.OutputRecord;
 import io.stagger.formats.file.ByteSource;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.StagedOutput;
+import io.stagger.formats.point.PointMatrix;
 import io.stagger.formats.store.NameFilter;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
 
@@ -24,6 +27,9 @@ final class CentroidFiles {
   private static final List<String> RECORDED_ARRAYS = List.of(CENTROIDS, "initial-centroids");
 
   static final String DOWNLOAD_SUFFIX = " (from the cluster).npy";
+
+  /** The centroids of one generation, and the files that they were read from. */
+  record Centroids(List<InputFile> files, PointMatrix matrix) {}
 
   private CentroidFiles() {}
 
@@ -47,8 +53,32 @@ final class CentroidFiles {
             : location);
   }
 
-  /** Like {@link #listFiles}, but takes an output on the workers from its current generation. */
-  static List<InputFile> listCurrentFiles(String location, OutputCatalog catalog) {
+  /**
+   * Passes the files at {@code location} to {@code reader}, for an output on the workers those of
+   * its current generation. Starts again if that fails, and an export may have replaced them
+   * meanwhile.
+   */
+  static <T> T readCurrentFiles(
+      String location, OutputCatalog catalog, Function<List<InputFile>, T> reader) {
+    long previousGeneration = 0;
+    while (true) {
+      try {
+        return reader.apply(selectFiles(location, catalog));
+      } catch (StaggerException e) {
+        if (e.getCode() != ErrorCode.INVALID_INPUT) {
+          throw e;
+        }
+        long generation =
+            catalog.findEnclosingRecord(location, false).map(OutputRecord::generation).orElse(0L);
+        if (generation == previousGeneration) {
+          throw e;
+        }
+        previousGeneration = generation;
+      }
+    }
+  }
+
+  private static List<InputFile> selectFiles(String location, OutputCatalog catalog) {
     StagedOutput.restoreLocalOutput(location);
     if (FileAccess.isS3Location(location)) {
       return listFiles(location);

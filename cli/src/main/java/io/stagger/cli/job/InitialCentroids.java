@@ -50,6 +50,24 @@ public final class InitialCentroids {
     return readFiles("init", CentroidFiles.listFiles(location), input, inputOptions, sideOptions);
   }
 
+  /**
+   * Like {@link #readFiles}, for the files that {@code catalog} makes current at {@code location}.
+   */
+  static CentroidFiles.Centroids readCurrent(
+      String name,
+      String location,
+      OutputCatalog catalog,
+      @Nullable String input,
+      Map<String, String> inputOptions,
+      SideInputOptions sideOptions) {
+    return CentroidFiles.readCurrentFiles(
+        location,
+        catalog,
+        files ->
+            new CentroidFiles.Centroids(
+                files, readFiles(name, files, input, inputOptions, sideOptions)));
+  }
+
   /** {@code name} is that of the option, without its dashes. */
   static PointMatrix readFiles(
       String name,

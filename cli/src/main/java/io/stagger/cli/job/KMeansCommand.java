@@ -95,9 +95,11 @@ public final class KMeansCommand extends AlgorithmCommand {
     String init = initOption == null ? warmStart : initOption;
     if (init != null) {
       checkInitSurvives(init);
-      List<InputFile> files = CentroidFiles.listCurrentFiles(init, getWarmStartCatalog());
-      PointMatrix centroids =
-          InitialCentroids.readFiles("init", files, input, inputOptions, sideOptions);
+      CentroidFiles.Centroids current =
+          InitialCentroids.readCurrent(
+              "init", init, getWarmStartCatalog(), input, inputOptions, sideOptions);
+      List<InputFile> files = current.files();
+      PointMatrix centroids = current.matrix();
       if (centroids.rowCount() != clusterCount) {
         throw StaggerException.invalidInput(
             "%s has %d rows, but --k is %d".formatted(init, centroids.rowCount(), clusterCount));

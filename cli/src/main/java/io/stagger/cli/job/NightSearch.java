@@ -53,6 +53,7 @@ record NightSearch(
     if (affectsResult && !FileAccess.isS3Location(template)) {
       checkNoHiddenNight(unrecordedDates);
       checkNoUnrecordedNight(unrecordedDates);
+      checkNoNightOnWorkers(unrecordedDates);
     }
     return Optional.ofNullable(latest);
   }
@@ -127,6 +128,42 @@ record NightSearch(
       throw StaggerException.invalidInput(
           "other machines have a result at %s that an earlier release has exported without a record, and the warm start depends on it; copy it to this machine, or remove it"
               .formatted(formatGlob(candidateDates)));
+    }
+  }
+
+  /** No record has the name of a link or a copy that only other machines have. */
+  private void checkNoNightOnWorkers(List<String> skippedDates) {
+    if (skippedDates.isEmpty() || !files.isVisible(getParent())) {
+      return;
+    }
+    List<String> missingDates =
+        skippedDates.stream()
+            .filter(night -> !files.isVisible(template.replace(PREVIOUS_DATE, night)))
+            .toList();
+    if (missingDates.isEmpty() || !hasFilesOnWorkers(missingDates)) {
+      return;
+    }
+    for (String night : missingDates) {
+      String location = template.replace(PREVIOUS_DATE, night);
+      // A worker may have kept the directory of a deleted record.
+      if (catalog.findEnclosingRecord(location, true).isEmpty()
+          && hasFilesOnWorkers(List.of(night))) {
+        throw StaggerException.invalidInput(
+            "a worker has files at %s, which this machine lacks and no export on the workers has named, and the warm start depends on it; create that link or copy on this machine too, or remove it"
+                .formatted(location));
+      }
+    }
+  }
+
+  private boolean hasFilesOnWorkers(List<String> dates) {
+    try {
+      return catalog.mayHaveFiles(formatGlob(dates));
+    } catch (StaggerException e) {
+      // The workers may not read the parent, as outside their allowed roots.
+      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -4,6 +4,7 @@ import static io.stagger.cli.job.FakeCatalog.writeDownload;
 import static io.stagger.cli.job.FakeCatalog.writeGeneration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.api.ErrorCode;
@@ -40,11 +41,13 @@ class CentroidFilesTest {
     catalog.precedesCatalog = true;
     catalog.putRecord(output, 7);
 
-    assertThatThrownBy(() -> CentroidFiles.listCurrentFiles(output.toString(), catalog))
+    assertThatThrownBy(
+            () -> CentroidFiles.readCurrentFiles(output.toString(), catalog, List::copyOf))
         .hasMessageContaining("no machine has the output " + output);
 
     catalog.workerFiles.add(output.resolve("job.json"));
-    assertThat(CentroidFiles.listCurrentFiles(output.toString(), catalog)).hasSize(1);
+    assertThat(CentroidFiles.<Integer>readCurrentFiles(output.toString(), catalog, List::size))
+        .isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -173,6 +176,17 @@ class CentroidFilesTest {
   }
 
   @Test
+  void repeatsTheLookupIfAnExportReplacesTheOwnDirectory() throws IOException {
+    catalog.afterLookup =
+        () -> {
+          catalog.putRecord(output, 8);
+          assertThatCode(() -> writeGeneration(output, 8)).doesNotThrowAnyException();
+        };
+
+    assertThat(readCentroids("out")).isEqualTo("own centroids 8");
+  }
+
+  @Test
   void anUnverifiedCatalogRefusesOnlyOutputs() throws IOException {
     catalog.isVerified = false;
     writeDownload(directory.resolve("download"), 3);
@@ -192,7 +206,8 @@ class CentroidFilesTest {
   }
 
   private String readCentroids(String name) throws IOException {
-    List<InputFile> files = CentroidFiles.listCurrentFiles(directory + "/" + name, catalog);
+    List<InputFile> files =
+        CentroidFiles.readCurrentFiles(directory + "/" + name, catalog, List::copyOf);
     assertThat(files).hasSize(1);
     byte[] content = new byte[(int) files.getFirst().size()];
     try (ByteSource source = files.getFirst().opener().open()) {

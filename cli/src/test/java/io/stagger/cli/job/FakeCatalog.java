@@ -27,11 +27,13 @@ final class FakeCatalog implements OutputCatalog {
   boolean isVerified = true;
   final List<Path> unrecordedOutputs = new ArrayList<>();
   boolean hasAbsentHost;
+  boolean isForbiddenOnWorkers;
 
   /** Applies to the records that are put from then on. */
   boolean precedesCatalog;
 
   Runnable beforeDownload = () -> {};
+  Runnable afterLookup = () -> {};
 
   private final Map<Path, OutputRecord> recordsByPath = new HashMap<>();
 
@@ -88,9 +90,13 @@ final class FakeCatalog implements OutputCatalog {
     }
     try {
       Path realPath = FileAccess.resolveRealPath(location);
-      return recordsByPath.values().stream()
-          .filter(record -> realPath.startsWith(record.path()) || location.equals(record.path()))
-          .max(Comparator.comparingLong(OutputRecord::generation));
+      Optional<OutputRecord> found =
+          recordsByPath.values().stream()
+              .filter(
+                  record -> realPath.startsWith(record.path()) || location.equals(record.path()))
+              .max(Comparator.comparingLong(OutputRecord::generation));
+      afterLookup.run();
+      return found;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -107,6 +113,9 @@ final class FakeCatalog implements OutputCatalog {
 
   @Override
   public boolean mayHaveFiles(String location) {
+    if (isForbiddenOnWorkers) {
+      throw StaggerException.invalidInput(location + " is outside the allowed roots");
+    }
     var filter = new NameFilter(location, _ -> {});
     return workerFiles.stream().anyMatch(filter::acceptsFile);
   }

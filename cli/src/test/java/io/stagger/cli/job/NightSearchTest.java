@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches the nights before 2027-01-04. A night is named by its day. */
 class NightSearchTest {
@@ -80,13 +79,32 @@ class NightSearchTest {
   }
 
   @Test
-  @ExpectedToFail("No record has the name of a link that no export has used.")
   void aNightThatIsALinkOnlyOnTheWorkersIsNotSkipped() throws IOException {
     writeDownload(getNight(1), 1);
     catalog.putRecord(parent.resolveSibling("target"), 7);
     catalog.workerFiles.add(getNight(2).resolve("job.json"));
 
-    assertThatThrownBy(() -> findLatestResult(true)).isInstanceOf(StaggerException.class);
+    assertThatThrownBy(() -> findLatestResult(true))
+        .isInstanceOf(StaggerException.class)
+        .hasMessageContaining("2027-01-02");
+  }
+
+  @Test
+  void skipsNightsInAParentThatTheWorkersCannotRead() throws IOException {
+    writeDownload(getNight(1), 1);
+    catalog.isForbiddenOnWorkers = true;
+
+    assertThat(findLatestResult(true)).hasValue(getNight(1));
+  }
+
+  @Test
+  void aDeletedNightThatAWorkerHasKeptIsSkippedWhileAHostIsDown() throws IOException {
+    writeDownload(getNight(1), 1);
+    catalog.putRecord(getNight(2), 7, State.DELETED, false);
+    catalog.workerFiles.add(getNight(2).resolve("job.json"));
+    catalog.hasAbsentHost = true;
+
+    assertThat(findLatestResult(true)).hasValue(getNight(1));
   }
 
   @Test
