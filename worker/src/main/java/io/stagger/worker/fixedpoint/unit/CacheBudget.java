@@ -22,6 +22,13 @@ public final class CacheBudget {
       }
     }
 
+    /** Grows only if half of the budget then remains for the caches that save more time. */
+    boolean tryGrowWithinHalf(long growthBytes) {
+      synchronized (CacheBudget.this) {
+        return reservedBytes + growthBytes <= maxBytes / 2 && tryResize(byteCount + growthBytes);
+      }
+    }
+
     /** Releases all but {@code retainedBytes}. */
     void shrinkTo(long retainedBytes) {
       boolean _ = tryResize(Math.min(byteCount, retainedBytes));

@@ -20,14 +20,32 @@ final class DenseTask {
    *     to its size
    * @param maxUncoveredShare new candidates with less than this share of the other activity stay
    *     without sparse tasks
+   * @param maxInactiveShare an extraction includes the inactive vertices of possible cycles only up
+   *     to this share of the unit, above which their pushes cost more than they save
    */
-  private record SelectionRule(double minActivityRatio, double maxUncoveredShare) {}
+  private record SelectionRule(
+      double minActivityRatio, double maxUncoveredShare, double maxInactiveShare) {}
 
   /** In a unit of one tile, an extraction is cheap and a push saves little against a sweep. */
-  private static final SelectionRule SMALL_UNIT_RULE = new SelectionRule(6, 0.1);
+  private static final SelectionRule SMALL_UNIT_RULE = new SelectionRule(6, 0.1, 0);
 
   /** An extraction costs half a task here, so the selection is wide enough to last. */
-  private static final SelectionRule LARGE_UNIT_RULE = new SelectionRule(3, 0.2);
+  private static final SelectionRule LARGE_UNIT_RULE = new SelectionRule(3, 0.2, 1.0 / 3);
+
+  /**
+   * A new candidate with this many times the mean activity for its size gets an extraction by
+   * itself. It is a small part of the L1 error, but would end far less accurate than the others.
+   */
+  private static final double MAX_UNCOVERED_ACTIVITY_RATIO = 1000;
+
+  /**
+   * A residual circles through vertices with so few out-edges without spreading, so that only a
+   * part of their cycle is active in one task. They are extracted whatever their activity.
+   */
+  private static final int MAX_CYCLE_DEGREE = 2;
+
+  /** A slow vertex with up to this many out-edges stays slow while its pushes keep it inactive. */
+  private static final int MAX_RETAINED_DEGREE = 8;
 
   private final UnitJob job;
   private final GraphBlock block;
@@ -161,10 +179,16 @@ final class DenseTask {
       SlowSubgraph previous, CacheBudget.Reservation memory, SourceIndex.Rows rows) {
     VertexSet candidates = selectCandidates(previous);
     SlowSubgraph subgraph = previous;
-    if (!isCovered(candidates, previous.getEdges().candidates())
-        && memory.tryResize(
-            memory.getByteCount() + SlowEdges.estimateExtractionBytes(block, candidates))) {
-      subgraph = new SlowSubgraph(job.getJob(), program, extractEdges(candidates, rows));
+    if (!isCovered(candidates, previous.getEdges().candidates())) {
+      VertexSet extended = addCycleVertices(candidates, previous.getVertices());
+      if (extended.getCount() - candidates.getCount()
+              <= rule.maxInactiveShare * block.getVertexCount()
+          && memory.tryGrowWithinHalf(SlowEdges.estimateExtractionBytes(block, extended))) {
+        subgraph = extractSubgraph(extended, rows);
+      } else if (memory.tryResize(
+          memory.getByteCount() + SlowEdges.estimateExtractionBytes(block, candidates))) {
+        subgraph = extractSubgraph(candidates, rows);
+      }
     }
     subgraph.clear();
     SlowEdges edges = subgraph.getEdges();
@@ -184,16 +208,44 @@ final class DenseTask {
 
   /** Returns whether the new candidates have too little activity to pay for an extraction. */
   private boolean isCovered(VertexSet candidates, VertexSet previousCandidates) {
+    double maxDensity = MAX_UNCOVERED_ACTIVITY_RATIO * computeMeanActivity();
     double newActivity = 0;
     for (int index = 0; index < candidates.getCount(); index++) {
       int vertex = candidates.getVertex(index);
-      newActivity += previousCandidates.findIndex(vertex) < 0 ? getActivity(vertex) : 0;
+      double activity = previousCandidates.findIndex(vertex) < 0 ? getActivity(vertex) : 0;
+      if (activity > maxDensity
+          && activity > maxDensity * (SlowSubgraph.VERTEX_SIZE + block.getOutDegree(vertex))) {
+        return false;
+      }
+      newActivity += activity;
     }
     return newActivity <= rule.maxUncoveredShare * otherActivity;
   }
 
-  private SlowEdges extractEdges(VertexSet candidates, SourceIndex.Rows rows) {
-    return SlowEdges.extractEdges(block, state, candidates, rows, job.getGraph());
+  /** Adds the inactive vertices through which a residual of a closed cycle may pass later. */
+  private VertexSet addCycleVertices(VertexSet candidates, VertexSet slowVertices) {
+    IntArrayList vertices = new IntArrayList();
+    for (int vertex = 0; vertex < block.getVertexCount(); vertex++) {
+      int degree = block.getOutDegree(vertex);
+      int maxDegree = slowVertices.findIndex(vertex) < 0 ? MAX_CYCLE_DEGREE : MAX_RETAINED_DEGREE;
+      if ((degree > 0 && degree <= maxDegree) || candidates.findIndex(vertex) >= 0) {
+        vertices.add(vertex);
+      }
+    }
+    return new VertexSet(vertices.toIntArray());
+  }
+
+  private SlowSubgraph extractSubgraph(VertexSet candidates, SourceIndex.Rows rows) {
+    return new SlowSubgraph(
+        job.getJob(),
+        program,
+        SlowEdges.extractEdges(block, state, candidates, rows, job.getGraph()));
+  }
+
+  /** Returns {@link #otherActivity} for each unit of size. */
+  private double computeMeanActivity() {
+    long unitSize = block.getEdgeCount() + (long) SlowSubgraph.VERTEX_SIZE * block.getVertexCount();
+    return otherActivity / (double) unitSize;
   }
 
   private double getActivity(int vertex) {
@@ -210,8 +262,7 @@ final class DenseTask {
     }
     // The rounded activities of the slow vertices must not cancel the others.
     otherActivity = Math.max(otherActivity, ShortFloats.MEAN_RELATIVE_ERROR * totalActivity);
-    long unitSize = block.getEdgeCount() + (long) SlowSubgraph.VERTEX_SIZE * block.getVertexCount();
-    double threshold = rule.minActivityRatio * otherActivity / unitSize;
+    double threshold = rule.minActivityRatio * computeMeanActivity();
     IntArrayList candidates = new IntArrayList();
     int[] offsets = new int[previousValues.length + 1];
     int[] outDegrees = new int[previousValues.length];

@@ -109,6 +109,10 @@ public final class Unit {
     return slowSubgraph.getEdges().estimateRetainedBytes();
   }
 
+  VertexSet getSlowVertices() {
+    return slowSubgraph.getVertices();
+  }
+
   GraphBlock getBlock() {
     return block;
   }
