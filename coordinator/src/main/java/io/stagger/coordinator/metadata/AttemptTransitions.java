@@ -113,11 +113,8 @@ final class AttemptTransitions {
     if (stage.followsJoin()) {
       assignment.setVertexValues(job.getStages(stage.index() - 1).getResult());
     }
-    // A checkpoint can be recomputed, so the stage does not wait for an unreadable one.
-    if (stage.getRecord().hasCheckpoint()
-        && !stage.getRecord().getIsCheckpointOutdated()
-        && isReadable(stage.getRecord().getCheckpoint(), excluded)) {
-      assignment.setCheckpoint(stage.getRecord().getCheckpoint());
+    if (stage.getRecord().hasCheckpoint() && !stage.getRecord().getIsCheckpointOutdated()) {
+      addReadableCheckpoint(assignment, stage.getRecord().getCheckpoint(), excluded);
     }
     if (stage.getKind() == StageKind.STAGE_KIND_EXPORT) {
       state.getOutputs().addToAssignment(assignment);
@@ -127,6 +124,17 @@ final class AttemptTransitions {
           .setIsFromEarlierTerm(JobTable.parseScope(job) < termFirstScope);
     }
     return assignment;
+  }
+
+  /** A checkpoint can be recomputed, so the stage does not wait for its unreadable blocks. */
+  private void addReadableCheckpoint(
+      StageAssignment.Builder assignment, Manifest checkpoint, Set<Long> excluded) {
+    List<ManifestEntry> entries =
+        checkpoint.getEntriesList().stream().filter(entry -> isReadable(entry, excluded)).toList();
+    if (entries.size() == checkpoint.getEntriesCount()
+        || (checkpoint.getAllowsPartialRestore() && !entries.isEmpty())) {
+      assignment.setCheckpoint(checkpoint.toBuilder().clearEntries().addAllEntries(entries));
+    }
   }
 
   private void addOwners(StageAssignment.Builder assignment, int maxPartitionCount) {
@@ -340,9 +348,11 @@ final class AttemptTransitions {
   }
 
   private boolean isReadable(Manifest manifest, Set<Long> excluded) {
-    return manifest.getEntriesList().stream()
-        .allMatch(entry ->
-            state.getBlocks().listLiveHolders(entry.getBlock()).stream()
-                .anyMatch(holder -> !excluded.contains(holder.getIncarnation())));
+    return manifest.getEntriesList().stream().allMatch(entry -> isReadable(entry, excluded));
+  }
+
+  private boolean isReadable(ManifestEntry entry, Set<Long> excluded) {
+    return state.getBlocks().listLiveHolders(entry.getBlock()).stream()
+        .anyMatch(holder -> !excluded.contains(holder.getIncarnation()));
   }
 }

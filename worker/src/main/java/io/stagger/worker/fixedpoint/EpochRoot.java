@@ -70,6 +70,7 @@ final class EpochRoot {
   private final Solver solver;
   private final SolveTimer solveTimer;
   private final Consumer<Epoch> epochStarter;
+  private final boolean resumesCheckpoint;
 
   /** The current epoch, if this worker is its root. */
   private @Nullable Round round;
@@ -103,6 +104,7 @@ final class EpochRoot {
     this.epochStarter = epochStarter;
     loop = context.getEventLoop();
     control = context;
+    resumesCheckpoint = context.getAssignment().hasCheckpoint();
   }
 
   void startEpoch(Epoch epoch) {
@@ -214,12 +216,16 @@ final class EpochRoot {
         onResult);
   }
 
-  /** A recovery certifies values that a run without faults never would, such as initial ones. */
-  private static Certificate checkCertificate(Epoch epoch, Certificate certificate) {
+  /**
+   * A recovery certifies values that a run without faults never would, such as initial ones. So
+   * does the first epoch after a checkpoint, which may lack some units.
+   */
+  private Certificate checkCertificate(Epoch epoch, Certificate certificate) {
     if (!Double.isNaN(certificate.errorBound()) && Double.isFinite(certificate.resultScale())) {
       return certificate;
     }
-    if (epoch.getIsRecovery() && epoch.getSnapshot() != Epoch.Snapshot.FINAL) {
+    boolean followsFault = epoch.getIsRecovery() || (epoch.getId() == 0 && resumesCheckpoint);
+    if (followsFault && epoch.getSnapshot() != Epoch.Snapshot.FINAL) {
       return NO_BOUND;
     }
     throw StaggerException.invalidInput(
@@ -308,6 +314,7 @@ final class EpochRoot {
             // A stored 0.0 means no scale, so -0.0 stands for the factor 0.
             .setResultScale(scale == 0 ? -0.0 : scale)
             .setSummary(requireNonNull(target.summary))
+            .setAllowsPartialRestore(!isFinal(target) && job.getJob().getFixedRoundCount() == 0)
             .build();
     CommitKind kind =
         isFinal(target)
