@@ -9,7 +9,9 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small shares on a machine with many more workers than cores. */
 class OverloadTest {
@@ -52,6 +54,26 @@ class OverloadTest {
     assertThat(overloadedCount)
         .isLessThan(countMessages(createFixture(10, 1)) * 3 / 4)
         .isLessThan(countMessages(createFixture(100_000, 1)));
+  }
+
+  /** A runtime in lockstep, with a solve, needs 24 rounds of one frame a link. */
+  @Test
+  @ExpectedToFail(
+      value = "each hop of a closed cycle is a frame",
+      withExceptions = AssertionError.class)
+  void aSmallShareSendsNoMoreFramesThanRoundsInLockstep() {
+    FixedPointFixture fixture = createFixture(10, 8);
+    int[] frameCounts = new int[WORKER_COUNT * WORKER_COUNT];
+    fixture.filter =
+        (sender, receiver, message) -> {
+          frameCounts[sender * WORKER_COUNT + receiver] += message.hasFrame() ? 1 : 0;
+          return true;
+        };
+
+    fixture.runToCompletion();
+
+    assertThat(IntStream.of(frameCounts).filter(count -> count > 0).average().orElseThrow())
+        .isLessThanOrEqualTo(24);
   }
 
   @Test
