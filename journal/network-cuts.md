@@ -27,6 +27,8 @@ The least cost is the loss of one side plus the time to tell a cut from a delay.
 | Apply the rule on only holders to workers that had left already | The loss of a third domain brought them back into their slots. |
 | Exclusion without relays | The simulator passed, since its directories count as shared. On real processes, the input was on the machines' own disks, every host had to list it, and the import was blocked for all 150 s of the cut. |
 
+A recorded cut was at first neither narrowed nor, without a survey, probed again. That [lost data](bugs/healed-cut-blocks-repair.md).
+
 ## Measurements
 
 Real processes in network namespaces, on four cores of a loaded machine, one run each. Ten workers in five failure domains and three coordinators, with 1 million edges or 100,000 points. The times without a fault include a cold JVM for the stored datasets.

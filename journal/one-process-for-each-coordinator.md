@@ -34,6 +34,14 @@ can tell this from an ordinary start of four. So the start of four is gone: a me
 
 Three coordinators have always behaved this way.
 
+A later review (model) looked for a safe way back, by reasoning only. `VoteGuardTest.fourOfFiveRestartedMembersElectALeader` is expected to fail.
+
+| Idea | Why it was not built |
+|---|---|
+| A marker outside the data directory proves that the disk is current | A copy of the directory may have run on another machine in between, which weakens the protection against clones. |
+| A clean stop stores its last entry on the peers' disks | The documented backup stops all coordinators and copies their disks, so old disks would confirm each other. |
+| A clean stop leaves its last entry in the memory of running peers, valid for one start | It appears safe, but covers neither a crash nor a restart of the whole cluster, which is the regression. It needs its own fuzzing. |
+
 ## A member that was replaced twice
 
 This was an untried lead, and it reproduced at the first attempt. A member with an old disk and an old configuration compared logs with the first replacement, which still ran, and elected a leader without an entry that only the second replacement held.

@@ -17,10 +17,7 @@ The cost is 8 host names in such a job's record, and a deadline that ends up to 
 **One clock counted twice**, found by an independent tester (model), lost shards and clocks. The first version added the leader's own age to the median. On three machines with one down, the leader's clock and that of its own worker outvoted the third, and a job of under a minute missed a deadline of 30 minutes.
 The leader's age now counts only if fewer than two hosts answer. With two, a slow clock on one of them extends the deadline. `theClockOfTheNewLeadersMachineCountsOnce` failed before.
 
-**Open**, found by a second reader (model). If most hosts' clocks step forward, the next leader takes the step for an outage, and ends the deadline early.
-The workers' own records of their clock steps could correct that; it was not tried. `anElectionAfterAForwardStepOfAllClocksDoesNotEndAJob` is expected to fail.
-
-**Open**, found by an independent tester (model), client fixes. The late deadline above breaks C19 without any wrong clock: with all workers down and an election after 45 s, a deadline of 60 s ended the job after 110 s.
-Using the leader's clock at once would end jobs early again if that clock is ahead; nothing else was tried. `anElectionWhileMostHostsAreDownDoesNotExtendADeadline` is expected to fail.
+**Two later finds**, by a second reader and an independent tester (models): a forward step of most hosts' clocks ended a deadline early after an election, and with all workers down an election after 45 s made a deadline of 60 s end after 110 s.
+[Replicated timers](../replicated-timers.md) fixed both, and replaced the rule above except after a restart of all sampled workers.
 
 **Tests.** In `DeadlineScenarioTest`, the two tests of steps failed before the first fix, and `aNewLeaderWhoseClockIsAheadDoesNotEndAJob` before the second.

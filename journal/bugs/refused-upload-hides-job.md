@@ -11,3 +11,6 @@
 **Python.** `submit_job` with an attachment does the same. `test_repeated_key_returns_the_accepted_job` shows it for a lookup and for an array of centroids; the second case was added later, and passed without a change.
 
 **Test.** `ReplacedJobTest.aRetryAttachesAlthoughItsUploadIsRefused` failed before.
+
+**A job that was not accepted yet.** Both clients attached only to an accepted job, so a killed command's job could be accepted after the retry had exited with 3. They now also await an unfinished one.
+`aRetryWhoseUploadIsRefusedAwaitsAJobThatMayStillBeAccepted` and `test_retry_with_a_refused_upload_awaits_the_unaccepted_job` failed before. A killed command's request that is still in transit stays invisible to the retry.

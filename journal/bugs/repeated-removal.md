@@ -13,3 +13,5 @@
 **Cost.** A repeated `DELETE /v1/workers/ID` succeeds instead of giving 404.
 
 **Test.** `MembershipScenarioTest.removalIsIdempotentUntilTheWorkerJoinsAgain` failed before.
+
+**`cluster drain A B`** failed in the same way after the removal of A, and now shares the rule. `theDrainOfARemovedWorkerCanBeRepeated` failed before.
