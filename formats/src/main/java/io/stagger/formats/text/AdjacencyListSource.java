@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stagger.api.StaggerException;
 import io.stagger.formats.ColumnNames;
+import io.stagger.formats.Delimiter;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.IdType;
 import io.stagger.formats.InputSchema;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lines of a source and any number of targets, as rows of an id and a list. */
@@ -26,7 +28,7 @@ final class AdjacencyListSource implements RowSource {
   private final ReadOptions options;
   private final List<@Nullable Object> sampleSources;
   private final List<@Nullable Object> sampleTargets;
-  private final List<String> leadingComments;
+  private final LglSections lglSections;
   private final FileHead head;
   private final LineBuffer lines;
   private final Fields fields;
@@ -36,23 +38,32 @@ final class AdjacencyListSource implements RowSource {
     this.options = options;
     var sample = new TextSample(split, options, SAMPLE_LINE_COUNT);
     sample.checkFormatIsSupported(/* holdsPoints= */ false);
-    leadingComments = sample.listLeadingComments();
-    Dialect dialect = sample.detectDialect(2);
+    Dialect dialect = selectDialect(split, sample, options);
     List<Fields> firstRows = sample.splitRows(dialect);
     boolean hasHeader = Boolean.TRUE.equals(options.hasHeader()) && !firstRows.isEmpty();
     List<Fields> rows =
         firstRows.stream().skip(hasHeader ? 1 : 0).filter(row -> row.getCount() > 0).toList();
+    boolean hasTargets = hasTargets(rows);
+    if (hasTargets) {
+      checkSchemaDelimiter(split, dialect);
+    }
     checkFirstRows(split, rows);
+    lglSections = new LglSections(sample.listLeadingComments(), rows);
     sampleSources = rows.stream().<@Nullable Object>map(row -> convertId(row, 0)).toList();
     sampleTargets = rows.stream().<@Nullable Object>map(AdjacencyListSource::listTargets).toList();
     head =
         new FileHead(
             split.getName(),
-            rows.isEmpty() ? FileHead.Evidence.NO_ROWS : FileHead.Evidence.ROWS,
+            rows.isEmpty()
+                ? FileHead.Evidence.NO_ROWS
+                : hasTargets ? FileHead.Evidence.ROWS : FileHead.Evidence.ONE_LINE,
             FileHead.Header.DECLARED,
             List.of(
                 RowValues.describeColumn("source", sampleSources),
-                RowValues.describeColumn("target", sampleTargets)));
+                RowValues.describeColumn("target", sampleTargets)),
+            hasTargets ? dialect.delimiter() : null,
+            List.of(),
+            List.of());
     lines =
         new LineBuffer(
             split,
@@ -60,6 +71,55 @@ final class AdjacencyListSource implements RowSource {
             split.getStart(),
             split.getEnd());
     fields = new Fields(dialect);
+  }
+
+  /** A line without targets may have any delimiter in its id, so it must not outvote the others. */
+  private static Dialect selectDialect(OpenSplit split, TextSample sample, ReadOptions options) {
+    Dialect detected = sample.detectDialect(2);
+    if (options.delimiter() != null
+        || sample.splitRows(detected).stream()
+            .allMatch(
+                row -> IntStream.range(0, row.getTrimmedCount()).allMatch(row::parseInteger))) {
+      return detected;
+    }
+    return Stream.of(Delimiter.values())
+        .takeWhile(delimiter -> delimiter != detected.delimiter())
+        .map(delimiter -> new Dialect(delimiter, detected.quoting(), false))
+        .filter(dialect -> mayDelimitRows(split, dialect.delimiter(), sample.splitRows(dialect)))
+        .findFirst()
+        .orElse(detected);
+  }
+
+  /**
+   * An id may have punctuation, so that must split most lines, unless the file's name states it.
+   */
+  private static boolean mayDelimitRows(OpenSplit split, Delimiter delimiter, List<Fields> rows) {
+    if (delimiter == Delimiter.TAB) {
+      return hasTargets(rows);
+    }
+    long splitCount =
+        rows.stream()
+            .filter(row -> row.getTrimmedCount() > 1 && !TextSample.hasUrlAndSpace(row))
+            .count();
+    boolean isStated = delimiter == Delimiter.COMMA && split.getContentName().endsWith(".csv");
+    return splitCount > (isStated ? 0 : rows.size() / 2);
+  }
+
+  private static boolean hasTargets(List<Fields> rows) {
+    return rows.stream().anyMatch(row -> row.getTrimmedCount() > 1);
+  }
+
+  /** A file of only such lines would become edges between the words of each id. */
+  private void checkSchemaDelimiter(OpenSplit split, Dialect dialect) {
+    InputSchema schema = options.schema();
+    if (schema != null
+        && schema.idType() == IdType.STRING
+        && schema.head().delimiter() != null
+        && schema.head().delimiter() != dialect.delimiter()) {
+      throw split.createError(
+          "the file has another delimiter than %s; use one delimiter, and pass %s if an id contains another"
+              .formatted(schema.head().fileName(), options.formatOption("delimiter", "NAME")));
+    }
   }
 
   /** Rejects the rows that would become string ids of their own. */
@@ -130,13 +190,14 @@ final class AdjacencyListSource implements RowSource {
       rowPosition = lines.getFilePosition();
       int start = lines.getPosition();
       boolean isComment = RowCursor.isComment(fields, lines, options);
-      if (isComment) {
-        checkNoLglSection(start);
-      }
+      String comment =
+          isComment
+              ? new String(lines.getBytes(), start, lines.findNextLine(start) - start, UTF_8)
+              : "";
       int next = fields.splitLine(lines.getBytes(), start);
       lines.setPosition(next < 0 ? lines.findNextLine(start) : next);
       if (isComment) {
-        checkComment();
+        checkComment(comment.strip());
       } else if (next < 0 || (options.quoting() == null && fields.hasQuotedBackslashes())) {
         // The field may span lines, so this is no bad row that could be skipped.
         throw createRowError(
@@ -168,17 +229,11 @@ final class AdjacencyListSource implements RowSource {
     }
   }
 
-  private void checkNoLglSection(int lineStart) {
-    String comment =
-        new String(lines.getBytes(), lineStart, lines.findNextLine(lineStart) - lineStart, UTF_8);
-    Optional<String> problem =
-        UnsupportedText.describeLglSection(comment.strip(), leadingComments, options);
+  private void checkComment(String comment) {
+    Optional<String> problem = lglSections.describeSection(comment, lines, options);
     if (problem.isPresent()) {
       throw createRowError(problem.get());
     }
-  }
-
-  private void checkComment() {
     InputSchema schema = options.schema();
     boolean hasStringIds = schema != null && schema.idType() == IdType.STRING;
     if (options.hasComments() == null

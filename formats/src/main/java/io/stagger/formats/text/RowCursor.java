@@ -41,8 +41,7 @@ final class RowCursor {
 
   private final @Nullable RowShape shape;
   private final List<String> leadingComments;
-  private final boolean mayBeLgl;
-  private final boolean hasLglSourceType;
+  private final LglSections lglSections;
   private final int[] numericColumns;
   private final boolean hasTextColumn;
   private final boolean isOneColumnCsv;
@@ -70,12 +69,8 @@ final class RowCursor {
         names.isEmpty() && options.schema() != null ? options.schema().head().listNames() : names;
     shape = layout.getShape();
     leadingComments = layout.listLeadingComments();
-    mayBeLgl =
-        shape != null
-            && shape.getIdCount() == 2
-            && UnsupportedText.mayBeLgl(leadingComments, layout.listDataRows());
-    hasLglSourceType =
-        mayBeLgl && UnsupportedText.hasLglSourceType(leadingComments, layout.listDataRows());
+    boolean holdsEdges = shape != null && shape.getIdCount() == 2;
+    lglSections = new LglSections(holdsEdges ? leadingComments : List.of(), layout.listDataRows());
     numericColumns =
         IntStream.range(0, columnCount)
             .filter(index -> head.columns().get(index).kind().isNumeric())
@@ -246,9 +241,8 @@ final class RowCursor {
     if (options.hasComments() != null || fields.getCount() == 0) {
       return;
     }
-    Optional<String> problem =
-        UnsupportedText.describeLglSection(comment, leadingComments, options);
-    if (mayBeLgl && problem.isPresent() && (hasLglSourceType || lines.isBeforeDigit())) {
+    Optional<String> problem = lglSections.describeSection(comment, lines, options);
+    if (problem.isPresent()) {
       throw createError(problem.get());
     }
     String first = fields.getText(0);

@@ -342,7 +342,7 @@ final class TextSample {
   /**
    * A URL has no space, so a space that remains in a field of a row of URLs is the real delimiter.
    */
-  private static boolean hasUrlAndSpace(Fields row) {
+  static boolean hasUrlAndSpace(Fields row) {
     return row.getText(0).contains("://")
         && IntStream.range(0, row.getCount())
             .anyMatch(field -> row.getText(field).matches(".* (\\w+://.*|[0-9.eE+-]+)"));

@@ -1,20 +1,16 @@
 package io.stagger.formats.text;
 
-import io.stagger.formats.Delimiter;
 import io.stagger.formats.Quoting;
 import io.stagger.formats.ReadOptions;
-import io.stagger.formats.StringIdRules;
 import io.stagger.formats.file.OpenSplit;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Rejects the text formats whose lines are not rows of columns. */
 final class UnsupportedText {
-  private static final String LGL_PROBLEM =
+  static final String LGL_PROBLEM =
       "the LGL format, which is not supported; write one edge a line, as igraph's write_ncol does";
 
-  private static final Pattern LGL_SOURCE = Pattern.compile("# \\S+");
   private static final Pattern OPEN_ARRAY = Pattern.compile("\"\\[[-+\\d.e ]++$");
 
   private UnsupportedText() {}
@@ -65,48 +61,5 @@ final class UnsupportedText {
 
   private static boolean matchesAllLines(List<String> lines, String regex) {
     return lines.stream().allMatch(Pattern.compile(regex).asMatchPredicate());
-  }
-
-  /**
-   * Returns whether {@code leadingComments} may name sources of LGL, with {@code rows} as their
-   * targets and weights. Its writers put a space between those, and its readers also accept a tab.
-   */
-  static boolean mayBeLgl(List<String> leadingComments, List<Fields> rows) {
-    return !leadingComments.isEmpty()
-        && leadingComments.stream().allMatch(LGL_SOURCE.asMatchPredicate())
-        && rows.stream()
-            .allMatch(row ->
-                row.getTrimmedCount() < 2
-                    || (row.getTrimmedCount() == 2
-                        && (row.getDelimiter() == Delimiter.SPACE
-                            || (row.getDelimiter() == Delimiter.TAB
-                                && hasLglSourceType(leadingComments, rows)))
-                        && Numbers.classifyField(row, 1).isNumeric()));
-  }
-
-  /**
-   * Returns whether the source in a file for which {@link #mayBeLgl} holds has its targets' type.
-   */
-  static boolean hasLglSourceType(List<String> leadingComments, List<Fields> rows) {
-    return !Numbers.classifyColumn(rows, 0).isNumeric()
-        || StringIdRules.INTEGER.matcher(leadingComments.getLast().substring(2)).matches();
-  }
-
-  /**
-   * Returns an error message if {@code comment}, in a file for which {@link #mayBeLgl} holds, may
-   * name the source of the lines below it.
-   */
-  static Optional<String> describeLglSection(
-      String comment, List<String> leadingComments, ReadOptions options) {
-    boolean startsSection =
-        LGL_SOURCE.matcher(comment).matches() && !leadingComments.contains(comment);
-    return startsSection
-        ? Optional.of(
-            "%s may name the source of the lines below it in %s, or pass %s if each of those lines has its own source"
-                .formatted(
-                    StringIdRules.quoteId(comment),
-                    LGL_PROBLEM,
-                    options.formatOption("comments", "true")))
-        : Optional.empty();
   }
 }
