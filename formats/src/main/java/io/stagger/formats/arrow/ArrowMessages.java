@@ -95,15 +95,23 @@ final class ArrowMessages {
   }
 
   private @Nullable Entry readNextOfStream() {
-    while (position < rangeEnd || position == split.getStoredSize()) {
-      Entry entry = readEntry();
-      if (entry == null
-          || entry.start >= rangeStart
-          || entry.message.headerType() != MessageHeader.RecordBatch) {
-        return entry;
+    while (position < Math.min(rangeStart, rangeEnd)) {
+      long start = position;
+      Long batchEnd = split.findRecordEnd(start, this::readBatchEnd);
+      position = batchEnd == null ? start : batchEnd;
+      if (batchEnd == null) {
+        return readEntry();
       }
     }
-    return null;
+    return position < rangeEnd || position == split.getStoredSize() ? readEntry() : null;
+  }
+
+  /** Returns null unless the next message is a record batch. */
+  private @Nullable Long readBatchEnd() {
+    Entry entry = readEntry();
+    return entry != null && entry.message.headerType() == MessageHeader.RecordBatch
+        ? position
+        : null;
   }
 
   private @Nullable Entry readNextOfFile(Footer blocks) {

@@ -4,7 +4,10 @@ import io.stagger.api.StaggerException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The decompressed content of a split's file. Positions refer to that content. */
 public final class OpenSplit implements ByteSource {
@@ -117,6 +120,20 @@ public final class OpenSplit implements ByteSource {
     } catch (IOException e) {
       throw InputFile.createReadError(getName(), e);
     }
+  }
+
+  @Override
+  public void readSlices(long position, long stride, List<ByteBuffer> targets) {
+    try {
+      content.readSlices(position, stride, targets);
+    } catch (IOException e) {
+      throw InputFile.createReadError(getName(), e);
+    }
+  }
+
+  @Override
+  public @Nullable Long findRecordEnd(long start, Supplier<@Nullable Long> endReader) {
+    return content.findRecordEnd(start, endReader);
   }
 
   /** Returns an input error whose message starts with the file's name. */

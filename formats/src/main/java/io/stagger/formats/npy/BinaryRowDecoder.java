@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Decodes the fixed-size rows of a {@link BinaryLayout}. */
 final class BinaryRowDecoder implements RowDecoder {
@@ -204,16 +205,16 @@ final class BinaryRowDecoder implements RowDecoder {
     }
     bandStartRow = nextRow;
     bandRowCount = rowCount;
-    boolean isContiguous = rowCount == layout.getRowCount();
+    List<ByteBuffer> columns =
+        IntStream.range(0, dimensionCount)
+            .mapToObj(column -> ByteBuffer.wrap(band, column * columnBytes, columnBytes))
+            .toList();
+    split.readSlices(
+        array.dataStart() + nextRow * array.getElementBytes(),
+        layout.getRowCount() * array.getElementBytes(),
+        columns);
     for (int column = 0; column < dimensionCount; column++) {
-      long position =
-          array.dataStart() + (column * layout.getRowCount() + nextRow) * array.getElementBytes();
-      if (!isContiguous) {
-        split.declareSequentialRange(position, position + columnBytes);
-      }
-      ByteBuffer target = ByteBuffer.wrap(band, column * columnBytes, columnBytes);
-      split.read(position, target);
-      if (target.hasRemaining()) {
+      if (columns.get(column).hasRemaining()) {
         throw split.createError("the file is truncated in column index " + column);
       }
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ public final class S3FileStore implements FileStore {
   private record ObjectRange(S3Objects.Entry object, long start, long end) {}
 
   private final Map<ObjectRange, ByteBuffer> cachedRanges = new ConcurrentHashMap<>();
+  private final Map<S3Objects.Entry, ConcurrentMap<Long, Long>> recordEndsByObject =
+      new ConcurrentHashMap<>();
   private final List<S3Location> allowedRoots;
   private final Map<String, String> environment;
   private @Nullable S3Objects objects;
@@ -153,8 +156,14 @@ public final class S3FileStore implements FileStore {
   }
 
   private ByteSource openObject(S3Objects.Entry object) {
+    if (recordEndsByObject.size() >= MAX_CACHED_RANGE_COUNT
+        && !recordEndsByObject.containsKey(object)) {
+      recordEndsByObject.clear();
+    }
     return new S3ObjectSource(
-        (start, end) -> readRange(new ObjectRange(object, start, end)), object.size());
+        (start, end) -> readRange(new ObjectRange(object, start, end)),
+        object.size(),
+        recordEndsByObject.computeIfAbsent(object, _ -> new ConcurrentHashMap<>()));
   }
 
   /** Every split of an object reads its head, and in Parquet its footer, so those are cached. */

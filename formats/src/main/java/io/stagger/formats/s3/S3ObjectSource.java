@@ -1,10 +1,17 @@
 package io.stagger.formats.s3;
 
 import io.stagger.formats.file.ByteSource;
+import io.stagger.formats.store.StoreRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an object through range requests. They are concurrent within a declared range, and
@@ -17,6 +24,8 @@ final class S3ObjectSource implements ByteSource {
   /** A Parquet reader alternates between columns. Each range holds up to 16 MiB. */
   private static final int MAX_RANGE_COUNT = 4;
 
+  private static final int MAX_RECORD_COUNT = 16_384;
+
   @FunctionalInterface
   interface RangeReader {
     ByteBuffer readRange(long start, long end) throws IOException;
@@ -24,6 +33,7 @@ final class S3ObjectSource implements ByteSource {
 
   private final RangeReader reader;
   private final long size;
+  private final ConcurrentMap<Long, Long> recordEnds;
 
   /** The latest first. */
   private final Deque<PrefetchedRange> ranges = new ArrayDeque<>();
@@ -32,6 +42,12 @@ final class S3ObjectSource implements ByteSource {
   private long windowStart;
 
   S3ObjectSource(RangeReader reader, long size) {
+    this(reader, size, new ConcurrentHashMap<>());
+  }
+
+  /** All readers of the object share {@code recordEnds}, whose keys are the records' starts. */
+  S3ObjectSource(RangeReader reader, long size, ConcurrentMap<Long, Long> recordEnds) {
+    this.recordEnds = recordEnds;
     this.reader = reader;
     this.size = size;
   }
@@ -52,6 +68,31 @@ final class S3ObjectSource implements ByteSource {
       target.put(content.limit(length));
       position += length;
     }
+  }
+
+  @Override
+  public void readSlices(long position, long stride, List<ByteBuffer> targets) throws IOException {
+    if (targets.stream().allMatch(target -> target.remaining() == stride)) {
+      ByteSource.super.readSlices(position, stride, targets);
+      return;
+    }
+    StoreRequest.sendConcurrently(
+        IntStream.range(0, targets.size()).boxed().toList(),
+        index -> {
+          long start = position + index * stride;
+          long end = Math.min(size, start + targets.get(index).remaining());
+          if (start < end) {
+            targets.get(index).put(reader.readRange(start, end).duplicate());
+          }
+        });
+  }
+
+  /** Concurrent readers wait for one request. */
+  @Override
+  public @Nullable Long findRecordEnd(long start, Supplier<@Nullable Long> endReader) {
+    return recordEnds.size() < MAX_RECORD_COUNT || recordEnds.containsKey(start)
+        ? recordEnds.computeIfAbsent(start, _ -> endReader.get())
+        : endReader.get();
   }
 
   private ByteBuffer readWindow(long position, int minLength) throws IOException {
