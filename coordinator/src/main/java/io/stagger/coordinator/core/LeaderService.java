@@ -309,21 +309,12 @@ final class LeaderService implements ClusterService {
 
   @Override
   public CompletableFuture<Void> drainWorker(String nodeId) {
-    return runCommand(leader -> {
-      if (leader.getViews().retainsBlocks(nodeId)) {
-        throw new StaggerException(
-            ErrorCode.CONFLICT,
-            "worker '%s' retains blocks that another metadata backup may name, and a drain does not copy them; finish the restore first: stop it, delete blocks/retained-before-* in its data directory, and start it"
-                .formatted(nodeId));
-      }
-      checkPartsRemain(leader, nodeId);
-      return LogEntry.newBuilder().setDrainWorker(nodeId);
-    });
+    return runWorkerCommand(nodeId, leader -> createDrainEntry(leader, nodeId));
   }
 
-  @Override
-  public CompletableFuture<Void> removeWorker(String nodeId) {
-    // A command that has failed after some of its removals repeats all of them.
+  /** A repeated command may name a worker that has been removed since, which is then a success. */
+  private CompletableFuture<Void> runWorkerCommand(
+      String nodeId, Function<Leader, LogEntry.Builder> createEntry) {
     return this.<EntryReply>startCall(
             (leader, call) -> {
               ClusterState state = leader.getTerm().getState();
@@ -331,10 +322,26 @@ final class LeaderService implements ClusterService {
                   || state.getRestore().isHostRemoved(nodeId)) {
                 call.future.complete(EntryReply.getDefaultInstance());
               } else {
-                call.proposeEntry(leader, createRemovalEntry(leader, nodeId), reply -> reply);
+                call.proposeEntry(leader, createEntry.apply(leader), reply -> reply);
               }
             })
         .thenAccept(_ -> {});
+  }
+
+  private static LogEntry.Builder createDrainEntry(Leader leader, String nodeId) {
+    if (leader.getViews().retainsBlocks(nodeId)) {
+      throw new StaggerException(
+          ErrorCode.CONFLICT,
+          "worker '%s' retains blocks that another metadata backup may name, and a drain does not copy them; finish the restore first: stop it, delete blocks/retained-before-* in its data directory, and start it"
+              .formatted(nodeId));
+    }
+    checkPartsRemain(leader, nodeId);
+    return LogEntry.newBuilder().setDrainWorker(nodeId);
+  }
+
+  @Override
+  public CompletableFuture<Void> removeWorker(String nodeId) {
+    return runWorkerCommand(nodeId, leader -> createRemovalEntry(leader, nodeId));
   }
 
   private static LogEntry.Builder createRemovalEntry(Leader leader, String nodeId) {

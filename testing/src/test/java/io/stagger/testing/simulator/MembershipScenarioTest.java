@@ -1,6 +1,7 @@
 package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stagger.coordinator.metadata.ClusterState;
@@ -51,6 +52,18 @@ class MembershipScenarioTest extends CoordinatorScenario {
     restartWorker(worker);
     assertThatThrownBy(() -> client.call(service -> service.removeWorker("worker-0")))
         .hasMessageContaining("is up and not drained");
+  }
+
+  @Test
+  void theDrainOfARemovedWorkerCanBeRepeated() {
+    startCluster(3, 1L << 32);
+    client.call(service -> service.drainWorker("worker-0"));
+    client.call(service -> service.removeWorker("worker-0"));
+
+    assertThatCode(() -> client.call(service -> service.drainWorker("worker-0")))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> client.call(service -> service.drainWorker("worker-7")))
+        .hasMessageContaining("does not exist");
   }
 
   @Test
