@@ -29,4 +29,4 @@ So a repeated k-means without local centroids, and a `run` with a k-means warm s
 
 A tester (model) of lookups found two more such repeats, and a developer (model) reproduced them with one of four workers up. A PageRank on shared files attached in 2 s.
 On machine-local shards, `run` exited with 3 after 6 s, because its listing needs the absent hosts. With `output-on-workers` it attached, and was still retrying the refused export after 45 s.
-No fix was attempted. `theLocalShardsOfACompleteJobAreListedWhileOneFailureDomainIsUp` and `anExportOnTheWorkersIsRepeatedWhileOneFailureDomainIsUp` are expected to fail.
+The export is [fixed](repeats-after-removal-and-outage.md), and the listing [cannot be](../repeat-identity.md#a-repeat-that-no-rule-can-accept).

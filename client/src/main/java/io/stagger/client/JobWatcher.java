@@ -7,10 +7,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a job that is known to exist, through elections and outages. */
@@ -158,8 +160,10 @@ final class JobWatcher {
       try {
         return operation.get();
       } catch (StaggerException e) {
-        // No retry helps, since the token is read only once.
-        if (e.getCode() == ErrorCode.UNAUTHENTICATED) {
+        // No retry helps, since the token is read only once, or a nested retry has used the
+        // timeout.
+        if (e.getCode() == ErrorCode.UNAUTHENTICATED
+            || Stream.of(e.getSuppressed()).anyMatch(TimeoutException.class::isInstance)) {
           throw describeLostContact.apply(e);
         }
         if (!LeaderConnection.isContactFailure(e)) {
@@ -172,6 +176,7 @@ final class JobWatcher {
                   .formatted(jobId, outageTimeout.toSeconds(), e.getMessage()));
         }
         if (!backoff.waitBeforeRetry(outageTimeout)) {
+          e.addSuppressed(new TimeoutException("retried for " + outageTimeout));
           throw describeLostContact.apply(e);
         }
       }

@@ -34,7 +34,8 @@ final class LeaseTransitions {
           ErrorCode.NOT_FOUND,
           job.getExportVersion() > 0
               ? "the result of job '%s' was exported and has since expired".formatted(job.getId())
-              : "job '%s' is %s and has no committed round".formatted(job.getId(), stateName));
+              : "job '%s' is %s and has no committed round; a job that fails or is cancelled keeps none"
+                  .formatted(job.getId(), stateName));
     }
     return round;
   }

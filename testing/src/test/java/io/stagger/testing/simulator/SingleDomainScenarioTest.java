@@ -74,7 +74,6 @@ class SingleDomainScenarioTest extends CoordinatorScenario {
 
   /** A repeated command with {@code --output-on-workers} exports its complete job again. */
   @Test
-  @ExpectedToFail("the submission of an export needs two failure domains, like that of a job")
   void anExportOnTheWorkersIsRepeatedWhileOneFailureDomainIsUp(@TempDir Path root)
       throws IOException {
     var disks = new MachineLocalDirectory(root, cluster);

@@ -214,7 +214,7 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
             && second.hasVersionChecksum()
             && first.getVersionChecksum() != second.getVersionChecksum())) {
       throw StaggerException.invalidInput(
-          "%s has different content on hosts %s and %s; give each shard its own file name"
+          "%s has different content on hosts %s and %s; give each shard its own file name, or delete one host's directory if it holds another result"
               .formatted(
                   first.getName(),
                   hosts.getFirstName(first.getHosts()),

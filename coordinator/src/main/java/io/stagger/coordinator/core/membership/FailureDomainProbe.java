@@ -39,9 +39,9 @@ public final class FailureDomainProbe {
         .formatted(BlockClient.DURABLE_COPY_COUNT, domainCount);
   }
 
-  /** A listing stores no block. */
+  /** A listing and an export store no block. */
   public static int getMinDomainCount(JobSpec spec) {
-    return spec.getListingOnly() ? 1 : BlockClient.DURABLE_COPY_COUNT;
+    return spec.getListingOnly() || spec.hasExport() ? 1 : BlockClient.DURABLE_COPY_COUNT;
   }
 
   /**
