@@ -2,6 +2,8 @@ package io.stagger.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.JobSubmission;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,7 +30,14 @@ record ApiRequest(
   }
 
   ApiRequest withJson(Object document) {
-    return withBody(StartupJson.formatRequest(document));
+    byte[] json = StartupJson.formatRequest(document);
+    // The server would close the connection before its error has arrived.
+    if (json.length > JobSubmission.MAX_BYTES) {
+      throw StaggerException.invalidInput(
+          "the body of %s %s has %d bytes, and the limit is %d; it lists each parameter and uploaded file"
+              .formatted(method, path, json.length, JobSubmission.MAX_BYTES));
+    }
+    return withBody(json);
   }
 
   ApiRequest withBody(byte[] content) {

@@ -124,10 +124,14 @@ final class JobSubmitter {
     return streamJobs().anyMatch(job -> job.idempotencyKey().equals(request.getIdempotencyKey()));
   }
 
-  /** A complete import is left out, because the deletion of its dataset frees its key. */
-  private Optional<JobStatus> findAcceptedJob() {
+  /**
+   * Finds the request's job if that is accepted, or may still be. A complete import is left out,
+   * because the deletion of its dataset frees its key.
+   */
+  private Optional<JobStatus> findExistingJob() {
     return streamJobs()
-        .filter(job -> job.accepted() && job.algorithm() != null && request.matchesJob(job))
+        .filter(job -> !job.state().hasEnded() || (job.accepted() && job.algorithm() != null))
+        .filter(request::matchesJob)
         .findAny();
   }
 
@@ -155,7 +159,7 @@ final class JobSubmitter {
 
   private Optional<String> findLocationToAwait(JobStatus job) {
     return findInvisibleInput(job)
-        .filter(input -> needsAbsentHosts(leader, input, getErrorMessage(job)))
+        .filter(input -> needsAbsentHosts(input, getErrorMessage(job)))
         .map(input -> resolveLocation(input.location()))
         .filter(location -> !awaitedLocations.contains(location));
   }
@@ -185,16 +189,15 @@ final class JobSubmitter {
   }
 
   private boolean mayUpload(JobInput input, String errorMessage) {
-    return !needsAbsentHosts(leader, input, errorMessage)
+    return !needsAbsentHosts(input, errorMessage)
         && (errorMessage.contains(ShardNames.ABSENT_HOLDER_TEXT)
             || !errorMessage.contains(ShardNames.MISSING_SHARDS_TEXT)
             || Files.isRegularFile(Path.of(resolveLocation(input.location()))));
   }
 
   /** Returns whether the client's files at an invisible input may be one of several shards. */
-  static boolean needsAbsentHosts(LeaderConnection leader, JobInput input, String errorMessage) {
-    return (errorMessage.contains(ShardNames.ABSENT_HOLDER_TEXT)
-            || (hasLocalCopy(resolveLocation(input.location())) && ClientHost.isAbsentHost(leader)))
+  static boolean needsAbsentHosts(JobInput input, String errorMessage) {
+    return errorMessage.contains(ShardNames.ABSENT_HOLDER_TEXT)
         && !FileAccess.createUnrestricted()
             .listLocation(
                 resolveLocation(input.location()), FileCount.parse(input.options()), _ -> {})
@@ -210,10 +213,11 @@ final class JobSubmitter {
               ApiRequest.of("POST", "/v1/jobs").withJson(submission).asStateChange(),
               () -> hasUnresolvedAttempt = true);
       return HttpTransport.parseResponse(response, JobStatus.class);
-    } catch (StaggerException e) {
+    } catch (StaggerException error) {
+      StaggerException e = Upload.translateExpiry(error);
       // An upload is refused before the cluster has seen the key.
       if (e.getCode() == ErrorCode.REFUSED) {
-        return findAcceptedJob().orElseThrow(() -> e);
+        return findExistingJob().orElseThrow(() -> e);
       }
       throw e.getCode() == ErrorCode.OUTCOME_UNKNOWN
           ? JobWatcher.describeUnknownOutcome("the submission", request.getIdempotencyKey(), e)

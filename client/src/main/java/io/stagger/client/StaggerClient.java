@@ -215,7 +215,7 @@ public final class StaggerClient {
     }
     if (error.code() == ErrorCode.PATH_NOT_VISIBLE) {
       // The job would wait for the absent hosts, and read their files instead of the client's.
-      return isUploadable && JobSubmitter.needsAbsentHosts(leader, input, error.message())
+      return isUploadable && JobSubmitter.needsAbsentHosts(input, error.message())
           ? runListing(input, optionalHosts, checksumDirectories, UploadMode.NEVER)
           : Optional.empty();
     }

@@ -1,5 +1,8 @@
 package io.stagger.client;
 
+import io.stagger.api.ErrorCode;
+import io.stagger.api.StaggerException;
+import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.JobSubmission.UploadedFile;
 import io.stagger.client.model.UploadLease;
 import io.stagger.client.model.UploadedBlock;
@@ -10,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,14 @@ final class Upload implements AutoCloseable {
 
   /** Every worker reads every block, so small ones spread that load over more holders. */
   private static final int ATTACHMENT_BLOCK_BYTES = 4 << 20;
+
+  private static final int MIN_FILE_ENTRY_BYTES = "{'name':'','blocks':[]},".length();
+
+  /** A handle has at least the ids of its block and of two holders, and a checksum, in Base64. */
+  private static final int MIN_HANDLE_BYTES = 48;
+
+  private static final Pattern LEASE_EXPIRY =
+      Pattern.compile("^lease \\S+ is closed|its lease may have expired$");
 
   private record FileBlock(InputFile file, long offset) {}
 
@@ -51,7 +63,33 @@ final class Upload implements AutoCloseable {
             }));
   }
 
+  /** The submission names every file and block, so its size limits their number. */
+  private static void checkSubmissionFits(List<InputFile> files) {
+    long byteCount =
+        files.stream()
+            .mapToLong(file ->
+                file.name().length()
+                    + MIN_FILE_ENTRY_BYTES
+                    + Math.ceilDiv(file.size(), FILE_BLOCK_BYTES) * MIN_HANDLE_BYTES)
+            .sum();
+    if (byteCount > JobSubmission.MAX_BYTES) {
+      throw StaggerException.invalidInput(
+          "an upload of %d files needs a submission of over %d bytes, and the limit is %d; merge the files, or put them where the workers can read them"
+              .formatted(files.size(), byteCount, JobSubmission.MAX_BYTES));
+    }
+  }
+
+  /** A client that pauses for long loses its blocks, so no job has been accepted with them. */
+  static StaggerException translateExpiry(StaggerException error) {
+    return error.getCode() == ErrorCode.NOT_FOUND
+            && LEASE_EXPIRY.matcher(String.valueOf(error.getMessage())).find()
+        ? new StaggerException(
+            ErrorCode.REFUSED, error.getMessage() + "; repeat the submission", error)
+        : error;
+  }
+
   List<UploadedFile> uploadFiles(List<InputFile> files) {
+    checkSubmissionFits(files);
     List<FileBlock> blocks = new ArrayList<>();
     for (InputFile file : files) {
       for (long offset = 0; offset < file.size(); offset += FILE_BLOCK_BYTES) {

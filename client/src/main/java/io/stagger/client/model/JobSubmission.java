@@ -26,6 +26,8 @@ public record JobSubmission(
     Map<String, String> tuning,
     double deadlineSeconds,
     Map<String, String> fingerprints) {
+  /** The size limit of this and every other JSON body. */
+  public static final int MAX_BYTES = 8 << 20;
 
   /**
    * Files that workers read from {@code location}, unless {@code uploadedFiles} has any.

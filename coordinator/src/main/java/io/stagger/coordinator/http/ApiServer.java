@@ -30,6 +30,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
 
   private static final String BEARER_PREFIX = "Bearer ";
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -38,7 +39,6 @@ public final class ApiServer implements AutoCloseable {
   static {
     // The JDK server takes these settings only as system properties.
     System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
-    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "120");
     System.getProperties().putIfAbsent("sun.net.httpserver.maxReqHeaderSize", "32768");
     System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "4096");
   }
@@ -58,6 +58,17 @@ public final class ApiServer implements AutoCloseable {
       LocalCoordinator coordinator,
       Router router)
       throws IOException {
+    this(bindAddress, credentials, coordinator, router, REQUEST_TIMEOUT);
+  }
+
+  /** {@code requestTimeout} bounds a request until it is authenticated. */
+  ApiServer(
+      InetSocketAddress bindAddress,
+      ClusterCredentials credentials,
+      LocalCoordinator coordinator,
+      Router router,
+      Duration requestTimeout)
+      throws IOException {
     clientCredentials = credentials.getClientCredentials();
     this.coordinator = coordinator;
     this.router = router;
@@ -71,16 +82,22 @@ public final class ApiServer implements AutoCloseable {
       throw new IOException("cannot listen on %s: %s".formatted(bindAddress, e.getMessage()), e);
     }
     server.createContext("/", this::handleExchange);
-    server.setExecutor(executor);
+    server.setExecutor(
+        exchange -> executor.execute(() -> RequestTimer.runExchange(exchange, requestTimeout)));
     server.start();
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
-    Optional<Semaphore> permits =
-        transferLimits.findPermits(exchange).filter(_ -> isAuthenticated(exchange));
+    boolean isAuthenticated = isAuthenticated(exchange);
+    RequestTimer timer = RequestTimer.getCurrent();
+    // From here on only a stalled read or write times out, so a block may cross a slow link.
+    if (isAuthenticated) {
+      timer.stop();
+    }
+    Optional<Semaphore> permits = transferLimits.findPermits(exchange).filter(_ -> isAuthenticated);
     permits.ifPresent(Semaphore::acquireUninterruptibly);
-    try (exchange) {
-      Response response = createResponse(exchange);
+    try {
+      Response response = createResponse(exchange, isAuthenticated);
       Headers headers = exchange.getResponseHeaders();
       headers.set("Content-Type", response.contentType());
       headers.set("Cache-Control", "no-store");
@@ -96,6 +113,8 @@ public final class ApiServer implements AutoCloseable {
       exchange.getResponseBody().flush();
     } finally {
       permits.ifPresent(Semaphore::release);
+      timer.start();
+      exchange.close();
     }
   }
 
@@ -116,12 +135,11 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
-  private Response createResponse(HttpExchange exchange) throws IOException {
+  private Response createResponse(HttpExchange exchange, boolean authenticated) throws IOException {
     Optional<Response> health = findHealthResponse(exchange.getRequestURI().getPath());
     if (health.isPresent()) {
       return health.get();
     }
-    boolean authenticated = isAuthenticated(exchange);
     Optional<Response> dashboardFile = DashboardFiles.findFile(exchange, authenticated);
     if (dashboardFile.isPresent()) {
       return dashboardFile.get();
@@ -137,10 +155,10 @@ public final class ApiServer implements AutoCloseable {
       long declaredLength = length == null ? 0 : Long.parseLong(length);
       String method = exchange.getRequestMethod();
       URI target = exchange.getRequestURI();
-      InputStream body = exchange.getRequestBody();
-      if (transferLimits.findPermits(exchange).isPresent()) {
-        body = new TimedInputStream(body, READ_TIMEOUT);
-      }
+      InputStream body =
+          new TimedInputStream(
+              exchange.getRequestBody(),
+              transferLimits.findPermits(exchange).isPresent() ? READ_TIMEOUT : REQUEST_TIMEOUT);
       Optional<Response> forwarded =
           peerRequests.findResponse(exchange, new Request(target, declaredLength, body, List.of()));
       return forwarded.isPresent()

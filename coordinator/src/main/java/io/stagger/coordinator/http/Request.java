@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.stagger.api.ArgumentNames;
 import io.stagger.api.StaggerException;
+import io.stagger.client.model.JobSubmission;
 import io.stagger.client.model.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * @param pathParameters the decoded path segments that the route's wildcards matched
  */
 record Request(URI target, long declaredLength, InputStream content, List<String> pathParameters) {
-  static final int MAX_JSON_BYTES = 8 << 20;
+  static final int MAX_JSON_BYTES = JobSubmission.MAX_BYTES;
 
   /** The body exceeds the limit of its route. */
   static final class BodyTooLargeException extends IOException {

@@ -7,13 +7,9 @@ import io.stagger.client.JobRequest;
 import io.stagger.client.StaggerClient;
 import io.stagger.client.UploadMode;
 import io.stagger.client.model.InputKind;
-import io.stagger.coordinator.proto.ClusterView;
-import io.stagger.coordinator.proto.WorkerState;
-import io.stagger.coordinator.proto.WorkerView;
 import io.stagger.formats.location.FileCount;
 import io.stagger.formats.location.ShardNames;
 import io.stagger.transport.proto.JobSpec;
-import io.stagger.transport.proto.WorkerInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,24 +81,6 @@ class AbsentHolderUploadTest {
     assertThat(api.service.submissions)
         .map(JobSpec::getUploadableLocationsCount)
         .containsExactly(1, 0);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"127.0.0.1, 0", "127.0.0.2, 1"})
-  void aDirectoryIsNotUploadedFromAMachineWhoseWorkersAreDown(String host, int uploadCount)
-      throws IOException {
-    api.service.invisibilityReason = "no worker sees ";
-    var worker =
-        WorkerView.newBuilder()
-            .setState(WorkerState.WORKER_STATE_DOWN)
-            .setInfo(WorkerInfo.newBuilder().setHost(host));
-    api.service.cluster = ClusterView.newBuilder().addWorkers(worker).build();
-
-    submitJob("part-0", "", "");
-
-    assertThat(api.service.submissions)
-        .map(spec -> spec.getInput().getUploadedFilesCount())
-        .containsExactly(0, uploadCount);
   }
 
   private void submitJob(String name, String suffix, String fileCount) throws IOException {

@@ -42,6 +42,28 @@ class ReplacedJobTest {
   }
 
   @Test
+  void aRetryWhoseUploadIsRefusedAwaitsAJobThatMayStillBeAccepted(@TempDir Path directory)
+      throws IOException {
+    try (var api = new ApiFixture(directory)) {
+      Path input = Files.writeString(directory.resolve("edges"), "1 2\n");
+      var request =
+          JobRequest.forAlgorithm("pagerank", InputKind.GRAPH)
+              .setInput(JobInput.of(input.toString()))
+              .setUploadMode(UploadMode.ALWAYS)
+              .setIdempotencyKey("first");
+      var client = new StaggerClient(api.config);
+      client.submitJob(request, _ -> {});
+      JobView accepted = api.service.jobs.getFirst();
+      api.service.jobs.set(
+          0, accepted.toBuilder().setState(JobState.JOB_STATE_RUNNING).setAccepted(false).build());
+      api.service.planFailures(List.of(ErrorCode.REFUSED));
+
+      assertThat(client.submitJob(request, _ -> api.service.jobs.set(0, accepted)).id())
+          .isEqualTo(accepted.getId());
+    }
+  }
+
+  @Test
   void aDeletedJobIsNotSubmittedAgain(@TempDir Path directory) throws IOException {
     try (var api = new ApiFixture(directory)) {
       api.service.vanishingJobCount = 1;

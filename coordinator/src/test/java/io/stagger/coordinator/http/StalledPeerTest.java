@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 class StalledPeerTest {
   /** Exceeds the socket buffers, so the server is reading the body once a write has returned. */
   private static final int BODY_BYTES = 32 << 20;
+
+  private static final int TLS_HANDSHAKE_TYPE = 22;
 
   @Test
   void theNinthUploadStartsOnceAStalledOneIsDisconnected(@TempDir Path directory)
@@ -68,6 +71,39 @@ class StalledPeerTest {
         leaderId.set("elected");
 
         assertThat(readStatus(request)).isEqualTo("HTTP/1.1 504");
+      }
+    }
+  }
+
+  @Test
+  void onlyAnAuthenticatedBodyMayTakeLongerThanTheRequestTimeout(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    URI url = URI.create("https://127.0.0.1:" + FreePorts.findPort());
+    var coordinator =
+        new LocalCoordinator(
+            "leader", Map.of("leader", url), () -> new RaftStatus(true, true, "leader", 3, 17));
+    try (var api = new ApiFixture(directory)) {
+      // The first handshake of a JVM is slow.
+      sendHeader(api, api.leaderUrl, "GET /healthz", 0).close();
+      try (var _ =
+              new ApiServer(
+                  new InetSocketAddress(loopback, url.getPort()),
+                  api.credentials,
+                  coordinator,
+                  new Router(new FakeClusterService(), coordinator),
+                  Duration.ofSeconds(5));
+          var stalledHandshake = new Socket(loopback, url.getPort());
+          Socket upload = sendHeader(api, url, "POST /v1/leases/1/blocks", 7)) {
+        stalledHandshake.setSoTimeout(45_000);
+        stalledHandshake.getOutputStream().write(TLS_HANDSHAKE_TYPE);
+        for (int index = 0; index < 7; index++) {
+          Thread.sleep(Duration.ofSeconds(1));
+          upload.getOutputStream().write(index);
+        }
+
+        assertThat(readStatus(upload)).isEqualTo("HTTP/1.1 200");
+        assertThat(stalledHandshake.getInputStream().read()).isEqualTo(-1);
       }
     }
   }
