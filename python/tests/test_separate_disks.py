@@ -159,6 +159,19 @@ def test_download_on_a_worker_is_no_output_on_the_workers(cluster, client, tmp_p
         client.submit_job(stagger.define_kmeans(points, k=3, warm_start=disk / "downloads/01"))
 
 
+def test_night_that_is_a_link_only_on_the_workers_is_not_skipped(cluster, client, tmp_path, disk):
+    np.save(tmp_path / "points.npy", np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
+    request = stagger.define_kmeans(tmp_path / "points.npy", k=3)
+    job_id = client.run_job(request, tmp_path / "linked/01").job.id
+    worker_nights = cluster.directory.parent / "linked"
+    worker_nights.mkdir()
+    (worker_nights / "02").symlink_to(client.export_result(job_id, tmp_path / "target").location)
+
+    assert client.find_latest_output(disk / "linked", before="02").job.id == job_id
+    with pytest.raises(stagger.StaggerError, match=r"UNAVAILABLE.*linked/02.*this machine"):
+        client.find_latest_output(disk / "linked")
+
+
 def test_export_succeeds_although_this_machine_lacks_its_directory(cluster, client, tmp_path, disk):
     np.save(tmp_path / "points.npy", np.random.default_rng(1).normal(size=(100, 4)).astype("f4"))
 

@@ -85,10 +85,12 @@ class OutputCatalog:
             location = f"{parent}/{name}"
             if output := self._find_complete_output(location):
                 return output
-            if name in hidden_names and self._find_record(location) is None:
+            is_hidden = name in hidden_names and not list_entries(location)
+            if is_hidden and self._find_record(location) is None:
                 raise StaggerError(
                     "UNAVAILABLE",
-                    f"the workers have {location}, which this machine lacks; mount {parent} here",
+                    f"the workers have {location}, which this machine lacks; "
+                    f"mount {parent} here, or create that link or copy here too",
                 )
         return None
 
@@ -187,12 +189,10 @@ class OutputCatalog:
         return self._list_names(parent, before, ())
 
     def _list_hidden_names(self, parent: str, before: str | None) -> list[str]:
-        """A missing or empty `parent` may be a shared directory that is not mounted here.
+        """No record names a link, a copy or a shared directory that only the workers have.
 
-        Every worker has such a directory, so the search needs no host that is down.
+        Each worker has those as a rule, so the search needs no host that is down.
         """
-        if list_entries(parent):
-            return []
         absent_hosts = self._list_absent_hosts()
         while True:
             try:
