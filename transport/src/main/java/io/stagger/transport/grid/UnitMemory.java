@@ -11,6 +11,12 @@ import java.util.Arrays;
  * the workers' budgets all use it.
  */
 public final class UnitMemory {
+  /**
+   * On the owner: a value, its inbound sum and its frozen copy, up to two contributions, and one
+   * value of the program. On the standby: a value.
+   */
+  public static final int HEAP_BYTES_PER_VERTEX = 8 * (6 + 1);
+
   private UnitMemory() {}
 
   /** Returns the heap that the job of {@code spec} needs besides the estimate of its dataset. */
@@ -34,10 +40,7 @@ public final class UnitMemory {
     return (long) Double.BYTES * spec.getVertexValuesCount();
   }
 
-  /**
-   * Divides the memory of {@link #estimateResources} among the units of {@code dataset}. If an
-   * earlier release has imported it, only the lengths of their blocks are known.
-   */
+  /** Divides the memory of {@link #estimateResources} among the units of {@code dataset}. */
   public static long[] listUnitBytes(JobSpec spec, Manifest dataset) {
     long[] unitBytes = new long[dataset.getPartitionCount()];
     boolean hasCounts =
@@ -49,9 +52,24 @@ public final class UnitMemory {
               : entry.getBlock().getLength();
       entry.getPartitionsList().forEach(unit -> unitBytes[unit] = byteCount);
     }
-    return hasCounts
-        ? unitBytes
-        : divideBytes(estimateResources(spec, dataset).getMemoryBytes(), unitBytes);
+    return hasCounts ? unitBytes : estimateUncountedUnits(spec, dataset, unitBytes);
+  }
+
+  /**
+   * An earlier release has only the vertex counts, in the graph's metadata. The rest of its
+   * estimate is for far rows, which are taken to follow {@code blockLengths}.
+   */
+  private static long[] estimateUncountedUnits(
+      JobSpec spec, Manifest dataset, long[] blockLengths) {
+    long totalBytes = estimateResources(spec, dataset).getMemoryBytes();
+    long[] vertexBytes =
+        Arrays.stream(EarlierGraphMetadata.readVertexCounts(dataset))
+            .map(count -> count * (HEAP_BYTES_PER_VERTEX + getJobBytesPerVertex(spec)))
+            .toArray();
+    long[] weights =
+        divideBytes(Math.max(0, totalBytes - Arrays.stream(vertexBytes).sum()), blockLengths);
+    Arrays.setAll(weights, unit -> weights[unit] + vertexBytes[unit]);
+    return divideBytes(totalBytes, weights);
   }
 
   /** Divides {@code byteCount} in proportion to {@code weights}, or evenly if they are all 0. */

@@ -1,16 +1,12 @@
 package io.stagger.worker.dataset;
 
+import static io.stagger.transport.grid.UnitMemory.HEAP_BYTES_PER_VERTEX;
+
 /**
  * The memory with which a fixed-point job runs on a stored graph, summed over all workers. It
  * includes one copy of each block in the page cache. A standby's copy is read only after a move.
  */
 public final class IterationMemory {
-  /**
-   * On the owner: a value, its inbound sum and its frozen copy, up to two contributions, and one
-   * value of the program. On the standby: a value.
-   */
-  private static final int HEAP_BYTES_PER_VERTEX = 8 * (6 + 1);
-
   /**
    * The sender has a position, an accumulator, a total and an encoded target: 21 bytes. The owner
    * has a target and a queued total, and both holders an encoded target: 15. Rows with a common

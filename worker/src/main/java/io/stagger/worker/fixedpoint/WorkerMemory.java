@@ -44,7 +44,7 @@ final class WorkerMemory {
                     graph.getVertexCount(), graph.edgeCount(), 0, graph.weighted())
             / (double) Math.max(1, blockBytes);
     heapBytesByUnit = UnitMemory.listUnitBytes(assignment.getSpec(), assignment.getSource());
-    // The manifest of an earlier release lacks the vertex counts.
+    // The estimate of an earlier release may be lower.
     Arrays.setAll(
         heapBytesByUnit,
         unit ->
