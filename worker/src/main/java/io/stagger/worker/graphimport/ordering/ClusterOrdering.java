@@ -50,7 +50,7 @@ final class ClusterOrdering {
 
     @Override
     public byte[] runTask(int task, TaskContext context) {
-      EdgeSample sample = new EdgeSample(plan, plan.admitPages(pages, context));
+      EdgeSample sample = new EdgeSample(plan, pages.getPieces(context), context);
       long[] labels = new long[sample.runs.runCount];
       Arrays.setAll(labels, run -> findFirstLabel(sample, run));
       sample.sendSample(labels, context);

@@ -36,9 +36,9 @@ final class EdgeSample {
   private final IdTable hubs = new IdTable(0);
   private final NodeLists edges;
 
-  EdgeSample(OrderingPlan plan, List<Piece> pages) {
+  EdgeSample(OrderingPlan plan, List<Piece> pages, TaskContext context) {
     this.plan = plan;
-    pool = plan.createPool();
+    pool = plan.pageAdmission().apply(pages, context);
     runs = SourceGrouper.readGroups(pages, pool, plan.weighted());
     edges = removeHubEdges(selectEdges());
   }

@@ -65,7 +65,7 @@ final class HintOrdering {
 
     @Override
     public byte[] runTask(int task, TaskContext context) {
-      EdgeSample sample = new EdgeSample(plan, plan.admitPages(pages, context));
+      EdgeSample sample = new EdgeSample(plan, pages.getPieces(context), context);
       int sourceCount = sample.runs.runCount;
       EdgeRuns hints = new PageCodec(sample.pool).readPages(hintPages.getPieces(context), false);
       IdTable table = new IdTable(sourceCount);

@@ -7,6 +7,7 @@ import io.stagger.worker.graphimport.pieces.IdPool;
 import io.stagger.worker.graphimport.pieces.IdRanges;
 import io.stagger.worker.graphimport.pieces.PageCodec;
 import io.stagger.worker.pipeline.OutputId;
+import io.stagger.worker.pipeline.Piece;
 import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.TaskContext;
 import java.util.List;
@@ -38,9 +39,10 @@ final class MovePhase extends RangePhase {
 
   @Override
   public byte[] runTask(int task, TaskContext context) {
-    IdPool pool = plan.createPool();
+    List<Piece> pages = edges.getPieces(context);
+    IdPool pool = plan.pageAdmission().apply(pages, context);
     PageCodec codec = new PageCodec(pool);
-    EdgeRuns runs = codec.readPages(plan.admitPages(edges, context), plan.weighted());
+    EdgeRuns runs = codec.readPages(pages, plan.weighted());
     runs.addVertices(pool.readIdArray(danglingIds.openPiece(context)));
     runs.keys = keys.readLongs(context);
     int[] rangeByRun =

@@ -10,7 +10,7 @@ import io.stagger.worker.pipeline.Step;
 import io.stagger.worker.pipeline.TaskContext;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
@@ -19,7 +19,8 @@ import java.util.function.IntFunction;
  *
  * @param splitters the id array of the ranges' splitters
  * @param pages the pages of a range's edges and listed vertices, in equally many inputs for each
- * @param pageAdmission must get the pages of a range before they are decoded
+ * @param pageAdmission must get the pages of a range before they are decoded, and returns the pool
+ *     for their ids
  * @param hintCount the rows of the warm start, or 0
  * @param hintPages the pages of a range's ids in the warm start, with their positions as keys
  * @param keyOrderStep takes the pages of each key range, which have one keyed run for each vertex
@@ -32,7 +33,7 @@ public record OrderingPlan(
     byte[] splitters,
     long edgeCount,
     IntFunction<List<InputRange>> pages,
-    BiConsumer<List<Piece>, TaskContext> pageAdmission,
+    BiFunction<List<Piece>, TaskContext, IdPool> pageAdmission,
     long hintCount,
     IntFunction<InputRange> hintPages,
     Function<IntFunction<InputRange>, Step> keyOrderStep,
@@ -42,13 +43,6 @@ public record OrderingPlan(
     return hintCount > 0
         ? new HintOrdering(this).createFirstPhase()
         : new ClusterOrdering(this).createFirstPhase();
-  }
-
-  /** Returns the pages of {@code input}, once the task has the memory to decode them. */
-  List<Piece> admitPages(RangePhase.Input input, TaskContext context) {
-    List<Piece> pieces = input.getPieces(context);
-    pageAdmission.accept(pieces, context);
-    return pieces;
   }
 
   IdPool createPool() {

@@ -98,11 +98,10 @@ final class CollectPhase implements Phase {
   }
 
   private byte[] collectRange(int range, IdNumbering numbering, TaskContext context) {
-    IdPool pool = plan.createPool();
     boolean weighted = plan.getSettings().weighted();
     List<Piece> pieces =
         pages.selectPages(range, PageCodec.listPieces(context, 0, listInputs(range).size()));
-    new HubAdmission(plan).admitPages(pieces, context);
+    IdPool pool = new HubAdmission(plan).admitPages(pieces, context);
     RankedEdges ranked = null;
     if (claimsSources) {
       ranked = RankedEdges.rankInKeyOrder(pieces, pool, weighted);

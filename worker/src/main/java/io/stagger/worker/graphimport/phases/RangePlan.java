@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
  * @param hasUniformRanges whether those are the ranges of this plan
  * @param isUnsigned whether an integer id is 2^63 or more
  * @param reordersVertices whether to look for a better order than that of the ids
+ * @param hasTextHub whether the string ids of one vertex's targets may take much of a worker
  * @param splitters the first id of each range but the first, as an id array
  * @param segmentMap the {@link SegmentMap}, or nothing if the pages must be routed
  */
@@ -31,6 +32,7 @@ record RangePlan(
     long edgeCount,
     boolean isUnsigned,
     boolean reordersVertices,
+    boolean hasTextHub,
     int rangeCount,
     byte[] splitters,
     byte[] segmentMap) {
@@ -45,6 +47,7 @@ record RangePlan(
         reader.readInt(),
         reader.readInt() == 1,
         reader.readNumber(),
+        reader.readInt() == 1,
         reader.readInt() == 1,
         reader.readInt() == 1,
         reader.readInt(),
@@ -62,6 +65,7 @@ record RangePlan(
         .writeNumber(edgeCount)
         .writeNumber(isUnsigned ? 1 : 0)
         .writeNumber(reordersVertices ? 1 : 0)
+        .writeNumber(hasTextHub ? 1 : 0)
         .writeNumber(rangeCount)
         .writeByteArray(splitters)
         .writeByteArray(segmentMap)

@@ -178,6 +178,7 @@ final class RangePlanner {
         edgeCount,
         signs == IdSigns.UNSIGNED,
         reordersVertices,
+        settings.textIds() && estimateMaxVertexBytes() > (double) settings.workerMemoryBytes() / 2,
         splitters.length + 1,
         writer.toByteArray(),
         reordersVertices || settings.textIds()
@@ -277,6 +278,20 @@ final class RangePlanner {
     }
     Arrays.setAll(sourceBytes, rank -> sourceBytes[rank] + targetBytes[rank]);
     return sourceBytes;
+  }
+
+  /** Returns the memory for the out-edges of the largest vertex, if no target is repeated. */
+  private double estimateMaxVertexBytes() {
+    double[] byteCounts = new double[sortedIds.length];
+    for (int split = 0; split < splits.size(); split++) {
+      int[] ranks = ranksBySplit[split];
+      for (int index = 0; index < ranks.length; index += 2) {
+        int textBytes = pool.getTextLength(sortedIds[ranks[index + 1]]);
+        byteCounts[ranks[index]] +=
+            getEdgesPerSample(split) * (double) estimateMemoryBytes(settings, 1, 1, textBytes);
+      }
+    }
+    return Arrays.stream(byteCounts).max().orElse(0);
   }
 
   /** Refuses a vertex so far above the limit that its range could not be loaded and counted. */

@@ -11,6 +11,7 @@ import io.stagger.worker.graphimport.pieces.SourceGrouper;
 import io.stagger.worker.pipeline.Piece;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The edges of a range whose ids are not dense, as sorted pages of numbers from 0 without gaps.
@@ -52,7 +53,12 @@ record RankedEdges(List<Piece> pages, long[] sortedIds, int[] numbers, long[] cl
 
   /** Replaces each id by its index in the result, which starts with {@code sortedSources}. */
   private static long[] replaceIds(EdgeRuns runs, long[] sortedSources) {
-    IdTable table = new IdTable(runs.runCount + runs.getEdgeCount() / 8);
+    int edgeCount = runs.getEdgeCount();
+    // The targets of a hub are distinct, and may need most of the worker's memory.
+    IdTable table =
+        IntStream.range(0, runs.runCount).anyMatch(run -> runs.getDegree(run) > edgeCount / 2)
+            ? IdTable.createForAtMost(runs.runCount + edgeCount)
+            : new IdTable(runs.runCount + edgeCount / 8);
     int[] _ = table.addIds(sortedSources, runs.runCount);
     table.replaceIds(runs.sources, runs.runCount);
     table.replaceIds(runs.targets, runs.getEdgeCount());

@@ -36,6 +36,14 @@ record SizeLimits(long workerMemoryBytes, long maxBlockBytes) {
             .formatted(id, isEstimate ? "about " : "", degree, getMaxOutDegree(), advice));
   }
 
+  StaggerException createTextFailure(String id, long degree, long textBytes, long requiredBytes) {
+    return new StaggerException(
+        ErrorCode.REFUSED,
+        ("vertex %s has %d out-edges, whose import with %d bytes of ids needs about %d MiB of memory,"
+                + " but the smallest worker has %d MiB for jobs; raise --worker-memory")
+            .formatted(id, degree, textBytes, requiredBytes >> 20, workerMemoryBytes >> 20));
+  }
+
   /** Weights and long string ids can exceed a block although every out-degree is in its limit. */
   void checkBlockBytes(long blockBytes, VertexIds ids, int edgeCount) {
     long valueBytes = RESULT_HEADER_BYTES + (long) Double.BYTES * ids.getCount();

@@ -24,10 +24,19 @@ public final class IdTable {
   private final int[] missedIndexes = new int[BATCH_ID_COUNT];
 
   public IdTable(int expectedIdCount) {
+    this(expectedIdCount, 0);
+  }
+
+  private IdTable(int expectedIdCount, int minCapacity) {
     int slotCount = 4 * Integer.highestOneBit(Math.clamp(expectedIdCount, BATCH_ID_COUNT, 1 << 28));
     slots = new int[slotCount];
-    ids = new long[slotCount / 4 + 1];
+    ids = new long[Math.max(slotCount / 4, minCapacity) + 1];
     shift = Long.numberOfLeadingZeros(slotCount - 1);
+  }
+
+  /** Returns a table that holds {@code maxIdCount} ids without a copy, which would triple them. */
+  public static IdTable createForAtMost(int maxIdCount) {
+    return new IdTable(maxIdCount + BATCH_ID_COUNT, maxIdCount + BATCH_ID_COUNT);
   }
 
   /** Adds the first {@code count} of {@code values}, and returns the number of each. */

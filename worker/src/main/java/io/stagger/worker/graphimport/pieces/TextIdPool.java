@@ -17,7 +17,7 @@ public final class TextIdPool implements IdPool {
   private static final int MAX_TEXT_BYTES = Integer.MAX_VALUE - 64;
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  private byte[] utf8 = new byte[1024];
+  private byte[] utf8;
   private int[] offsets = new int[64];
   private int idCount;
 
@@ -26,6 +26,15 @@ public final class TextIdPool implements IdPool {
 
   /** The id that {@link #readIds} decodes. */
   private byte[] decodedId = new byte[128];
+
+  public TextIdPool() {
+    this(0);
+  }
+
+  /** Holds {@code expectedBytes} of ids, and a few more such as splitters, without a copy. */
+  public TextIdPool(long expectedBytes) {
+    utf8 = new byte[(int) Math.min(1024 + expectedBytes + expectedBytes / 16, MAX_TEXT_BYTES)];
+  }
 
   /** Returns the handle of the id from {@code from} inclusive to {@code to} exclusive. */
   public int addId(byte[] bytes, int from, int to) {
@@ -55,7 +64,7 @@ public final class TextIdPool implements IdPool {
     return offsets[idCount];
   }
 
-  int getIdCount() {
+  public int getIdCount() {
     return idCount;
   }
 

@@ -160,6 +160,25 @@ class TaskSizeTest {
                 .isGreaterThanOrEqualTo(64 * 100_000));
   }
 
+  @Test
+  void refusesAHubWhoseTargetIdsExceedTheMemory() {
+    PipelineFixture fixture = createFixture(2000, edge -> new Row(7, "p".repeat(1000) + edge));
+    fixture.textIds = true;
+    fixture.workerMemoryBytes = 1_000_000;
+
+    assertThatThrownBy(fixture::importGraph).hasMessageContaining("vertex 7 has 2000 out-edges");
+  }
+
+  @Test
+  void importsAHubWhoseLongTargetIdsRepeat() {
+    PipelineFixture fixture =
+        createFixture(2000, edge -> new Row(7, "p".repeat(1000) + edge % 300));
+    fixture.textIds = true;
+    fixture.workerMemoryBytes = 1_000_000;
+
+    assertThat(fixture.importGraph().listEdgeLines()).hasSize(2000);
+  }
+
   private static PipelineFixture createHubFixture(long workerMemoryBytes) {
     PipelineFixture fixture =
         createFixture(120_000, edge -> new Row(edge % 6 == 0 ? 8 + edge : 7, edge));
