@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -40,8 +41,8 @@ class LeastMemoryTest {
   private static final int REFUSED_EXIT_CODE = 3;
   private static final int MIN_WORKER_MIB = 96;
 
-  /** The part of a worker that is not proportional to its job memory. */
-  private static final int RESERVED_MIB = 48;
+  /** The largest part of a worker that is not proportional to its job memory. */
+  private static final int RESERVED_MIB = 62;
 
   /** The README states that the JVM's own memory may exceed a smaller worker's limit. */
   private static final int MIN_BOUNDED_WORKER_MIB = 560;
@@ -49,6 +50,7 @@ class LeastMemoryTest {
   private static final int SMALL_WORKER_EXCESS_MIB = 128;
 
   private static final Pattern MIB_COUNT = Pattern.compile("([\\d,]+) MiB");
+  private static final Pattern OUT_DEGREES = Pattern.compile("(\\d+) out-edges.* is (\\d+);");
   private static final Pattern ANONYMOUS_KIB = Pattern.compile("RssAnon:\\s+(\\d+) kB");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -121,6 +123,12 @@ class LeastMemoryTest {
 
   /** Most refusals state the needed and then the available memory. */
   private static double computeGrowth(String message) {
+    Matcher degrees = OUT_DEGREES.matcher(message);
+    if (degrees.find()) {
+      double ratio = Double.parseDouble(degrees.group(1)) / Double.parseDouble(degrees.group(2));
+      // An estimated degree may be too high.
+      return Math.max(1.01, message.contains("has about") ? 0.8 * ratio : ratio);
+    }
     double[] sizes =
         MIB_COUNT
             .matcher(message)

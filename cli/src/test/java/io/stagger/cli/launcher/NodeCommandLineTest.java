@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeCommandLineTest {
   @ParameterizedTest
@@ -39,6 +41,13 @@ class NodeCommandLineTest {
   void threadsHaveTheMemoryForTheirBuffers(String memory, int threadCount, int expectedCount) {
     assertThat(createSettings(memory, threadCount).getComputeThreadCount())
         .isEqualTo(expectedCount);
+  }
+
+  /** Workers of this size have held 90 to 130 MiB beside a full heap. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aSmallWorkerHasRoomForTheJvmBesideItsJobs() {
+    assertThat((createSettings("200m", 1).getJobMemoryBytes() >> 20) + 90).isLessThanOrEqualTo(200);
   }
 
   private static Settings createSettings(String memory, int threadCount) {

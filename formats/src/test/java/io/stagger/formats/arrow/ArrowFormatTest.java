@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.sun.management.ThreadMXBean;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.IdType;
 import io.stagger.formats.ReadOptions;
@@ -21,6 +22,7 @@ import io.stagger.formats.point.PointReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +32,7 @@ import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStre
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArrowFormatTest {
   private static final String LONG_ID = "a-page-with-a-long-name";
@@ -99,6 +102,19 @@ class ArrowFormatTest {
 
     assertThat(readLengths.stream().mapToInt(length -> length).sum())
         .isLessThan(content.length / 10);
+  }
+
+  /** The file has two edges, and a dictionary of 8,000 sources of 8,000 bytes. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aReaderHoldsOnlyAPartOfALargeDictionary() throws IOException {
+    InputFile file = createFile("input", readResource("large-dictionary.feather"));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(readEdges(file, RowShape.EDGE, Map.of(), 1 << 20)).hasSize(2);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(64_000_000L);
   }
 
   @Test

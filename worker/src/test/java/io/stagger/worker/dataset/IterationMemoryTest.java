@@ -3,6 +3,7 @@ package io.stagger.worker.dataset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IterationMemoryTest {
   @Test
@@ -32,5 +33,17 @@ class IterationMemoryTest {
                 + IterationMemory.estimateRegionBytes(133_000))
         .isEqualTo(13 << 20);
     assertThat(IterationMemory.estimateRegionBytes(30_000)).isZero();
+  }
+
+  /** A graph that fills a worker of 1.5 GiB with 8 threads has units of about this size. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void regionsAddUnderATenthToTheUnitsOfAWorkerWithManyThreads() {
+    long regionBytes =
+        IterationMemory.hasHeapRegions(1190 << 20, 8)
+            ? IterationMemory.estimateRegionBytes(270_000)
+            : 0;
+
+    assertThat(regionBytes).isLessThan(IterationMemory.estimateHeapBytes(270_000, 0) / 10);
   }
 }
