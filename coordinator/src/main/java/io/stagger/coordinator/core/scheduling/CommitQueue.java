@@ -185,6 +185,16 @@ public final class CommitQueue {
           "the files of '%s' have changed since the job first read them".formatted(name));
       return false;
     }
+    String difference =
+        InputChanges.findChangedShape(
+            term.getState().getJobs(), stage.job(), request.getManifest().getSummary());
+    if (difference != null) {
+      aborter.failJob(
+          stage.job(),
+          FailureKind.FAILURE_KIND_INVALID_INPUT,
+          "the input is not read as the job first read it: " + difference);
+      return false;
+    }
     var verdict = aborter.getChangeTimes().comparePass(stage, request.getManifest().getSummary());
     switch (verdict) {
       case UNCHANGED -> {}

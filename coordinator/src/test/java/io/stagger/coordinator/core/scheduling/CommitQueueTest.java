@@ -11,12 +11,14 @@ import io.stagger.coordinator.core.term.ReplicatedLog;
 import io.stagger.coordinator.core.term.Term;
 import io.stagger.coordinator.metadata.ClusterState;
 import io.stagger.coordinator.metadata.EntryApplier;
-import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.coordinator.proto.Snapshot;
 import io.stagger.coordinator.proto.StartAttempt;
+import io.stagger.transport.ForwardingNetwork;
 import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
 import io.stagger.transport.netty.NettyEventLoop;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
@@ -26,18 +28,21 @@ import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.ManifestEntry;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerMessage;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CommitQueueTest {
   private static final int MAX_ENTRY_BYTES = 1_000;
 
-  private final ClusterState state = new ClusterState();
+  private ClusterState state = new ClusterState();
   @AutoClose private final NettyEventLoop clock = new NettyEventLoop("test-loop");
-  private final Term term = new Term(1, state, clock, null, new ImmediateLog());
+  private Term term = new Term(1, state, clock, null, new ImmediateLog());
 
   private final class ImmediateLog implements ReplicatedLog {
     @Override
@@ -61,26 +66,69 @@ class CommitQueueTest {
     }
   }
 
+  private static final class SilentNetwork extends ForwardingNetwork {
+    SilentNetwork() {
+      super(null);
+    }
+
+    @Override
+    public void setReceiver(Service service, Receiver receiver) {}
+
+    @Override
+    public void send(Peer target, Service service, byte[] header, ByteBuffer payload) {}
+  }
+
   @Test
   void manifestAboveTheEntryLimitFailsItsJob() {
     startImport();
-    JobTable jobs = state.getJobs();
-    CommitRequest.Builder request =
-        CommitRequest.newBuilder()
-            .setAttemptId(jobs.listRunningStages().getFirst().getAttemptId())
-            .setKind(CommitKind.COMMIT_KIND_LAYOUT);
+    CommitRequest.Builder request = createLayoutRequest();
     request
         .getManifestBuilder()
         .addAllEntries(Collections.nCopies(MAX_ENTRY_BYTES, ManifestEntry.getDefaultInstance()));
 
-    new Leader(term, null, new SplittableRandom(1), CoordinatorSettings.DEFAULT)
-        .onWorkerMessage(
-            new Peer("host", 1, 1), WorkerMessage.newBuilder().setCommit(request).build());
+    sendRequest(request);
 
-    JobRecord job = jobs.listJobs().getFirst();
+    JobRecord job = state.getJobs().listJobs().getFirst();
     assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_FAILED);
     assertThat(job.getFailure().getKind()).isEqualTo(FailureKind.FAILURE_KIND_REFUSED);
     assertThat(job.getFailure().getMessage()).contains("1000 blocks", "entry limit");
+  }
+
+  /** An earlier release's import has no checksum, and another reader. */
+  @ParameterizedTest
+  @CsvSource({"vertexCount, 40, 50, 0", "textIdBytes, 80, 0, 0", "textIdBytes, 80, 90, 1"})
+  void aRepeatedImportMustGiveTheEarlierDataset(
+      String metric, double earlierValue, double value, int expectedLayoutCount) {
+    startImport();
+    Snapshot.Builder snapshot = state.toSnapshot().toBuilder();
+    snapshot
+        .getJobsBuilder(0)
+        .addEarlierStagesBuilder()
+        .getResultBuilder()
+        .getSummaryBuilder()
+        .putMetrics(metric, earlierValue);
+    state = ClusterState.fromSnapshot(snapshot.build());
+    term = new Term(2, state, clock, new SilentNetwork(), new ImmediateLog());
+    CommitRequest.Builder request = createLayoutRequest();
+    request.getManifestBuilder().getSummaryBuilder().putMetrics(metric, value);
+
+    sendRequest(request);
+
+    assertThat(state.getJobs().listJobs().getFirst().getStagesList())
+        .filteredOn(stage -> stage.getAttempt().hasLayout())
+        .hasSize(expectedLayoutCount);
+  }
+
+  private CommitRequest.Builder createLayoutRequest() {
+    return CommitRequest.newBuilder()
+        .setAttemptId(state.getJobs().listRunningStages().getFirst().getAttemptId())
+        .setKind(CommitKind.COMMIT_KIND_LAYOUT);
+  }
+
+  private void sendRequest(CommitRequest.Builder request) {
+    new Leader(term, null, new SplittableRandom(1), CoordinatorSettings.DEFAULT)
+        .onWorkerMessage(
+            new Peer("host", 1, 1), WorkerMessage.newBuilder().setCommit(request).build());
   }
 
   private void startImport() {
