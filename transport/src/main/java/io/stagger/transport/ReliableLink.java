@@ -56,6 +56,8 @@ public final class ReliableLink {
   private int retransmissionCount;
   private int ticksWithoutProgress;
   private int ticksWithoutFrame;
+  private int unansweredProbeCount;
+  private Runnable probeTimeoutListener = () -> {};
   private boolean ackOwed;
   private int ackDelayTicks;
   private boolean tickScheduled;
@@ -79,6 +81,16 @@ public final class ReliableLink {
     this.receiver = receiver;
   }
 
+  /** {@code listener} runs before each probe that follows one after which no frame has arrived. */
+  public void setProbeTimeoutListener(Runnable listener) {
+    probeTimeoutListener = listener;
+  }
+
+  /** Returns the number of probes that were sent since the peer's last frame. */
+  public int getUnansweredProbeCount() {
+    return unansweredProbeCount;
+  }
+
   /** Sends a message. {@code onDelivered} runs once the peer has handled it or the link closes. */
   public void send(byte[] header, ByteBuffer payload, @Nullable Runnable onDelivered) {
     Message message = new Message(header, payload.slice(), onDelivered);
@@ -97,6 +109,7 @@ public final class ReliableLink {
       return;
     }
     ticksWithoutFrame = 0;
+    unansweredProbeCount = 0;
     byte type = header.get();
     long sequence = header.getLong();
     long peerReceivedCount = header.getLong();
@@ -218,6 +231,9 @@ public final class ReliableLink {
     tickScheduled = false;
     ticksWithoutFrame += inFlight.isEmpty() ? 0 : overloadFactor;
     if (!inFlight.isEmpty() && ++ticksWithoutProgress % PROBE_INTERVAL_TICKS == FIRST_PROBE_TICK) {
+      if (unansweredProbeCount++ > 0) {
+        probeTimeoutListener.run();
+      }
       transmitFrame(PROBE, getSentCount(), retransmissionCount, EMPTY);
     } else if (ackOwed && ++ackDelayTicks >= MAX_ACK_DELAY_TICKS) {
       transmitFrame(ACK, 0, 0, EMPTY);

@@ -26,6 +26,7 @@ import io.stagger.worker.pipeline.spill.OutputStore;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.TuningSwitches;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +47,12 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
 
   /** Smaller tasks would need more memory for their results than they save. */
   private static final long MIN_TASK_BYTES = 1 << 20;
+
+  /** With fewer workers, the messages to all others cost less than the bytes of relays. */
+  private static final int MIN_RELAYING_WORKER_COUNT = 128;
+
+  /** The same with more input for each pair of workers. See journal/import-relays.md. */
+  private static final long MIN_INPUT_BYTES_PER_DIRECT_LINK = 2 << 20;
 
   private record Plan(SplitTable splits, List<RowFormat> formats, CheckedPhase firstPhase) {}
 
@@ -68,6 +75,7 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
                 detector,
                 executor,
                 context.getBlocks(),
+                context,
                 context),
             this,
             store,
@@ -110,6 +118,7 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
       context.restartStage("an earlier release has started the attempt");
       return;
     }
+    chooseRoutes(/* inputBytes= */ 0);
     listInputs(this::estimateResources, this::onListed);
     node.start();
   }
@@ -194,7 +203,18 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
         });
   }
 
+  private void chooseRoutes(long inputBytes) {
+    int workerCount = firstWorkers.size();
+    boolean prefersDirectRoutes =
+        workerCount < MIN_RELAYING_WORKER_COUNT
+            || inputBytes / workerCount / workerCount >= MIN_INPUT_BYTES_PER_DIRECT_LINK;
+    node.setUsesRelays(
+        !TuningSwitches.parse(context.getAssignment().getSpec())
+            .getBoolean("direct-routes", prefersDirectRoutes));
+  }
+
   private void onListed(InputListing listing) {
+    chooseRoutes(listing.estimateDecodedBytes());
     executor.submitTask(
         TaskExecutor.Priority.NORMAL,
         "plan phase",

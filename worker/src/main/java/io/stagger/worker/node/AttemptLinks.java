@@ -5,14 +5,14 @@ import io.stagger.transport.Peer;
 import io.stagger.transport.ReliableLink;
 import io.stagger.transport.Service;
 import io.stagger.transport.runtime.EventLoop;
+import io.stagger.worker.stage.PartitionGroups;
 import io.stagger.worker.stage.Placement;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +34,15 @@ final class AttemptLinks {
   private final ActivityRecorder activity;
   private final Receiver receiver;
   private final Map<Integer, ReliableLink> links = new HashMap<>();
+  private final GridRouter router;
+  private boolean usesRelays;
 
   /** Frames that overtook the binding of their sender, whose window bounds them. */
   private List<Runnable> earlyFrames = new ArrayList<>();
 
   AttemptLinks(
       EventLoop loop,
+      PartitionGroups groups,
       Network network,
       long attemptId,
       int workerIndex,
@@ -53,6 +56,14 @@ final class AttemptLinks {
     this.placement = placement;
     this.activity = activity;
     this.receiver = receiver;
+    router =
+        new GridRouter(
+            loop,
+            groups,
+            workerIndex,
+            slot -> placement.get().isLive(slot),
+            this::transmitBatch,
+            this::onRoutedFrame);
   }
 
   static long readAttemptId(byte[] header) {
@@ -65,24 +76,53 @@ final class AttemptLinks {
       return;
     }
     // The receiver owns its buffer, and the sender may have given this one to other workers too.
-    ByteBuffer copy = ByteBuffer.allocate(payload.remaining()).order(ByteOrder.LITTLE_ENDIAN);
-    copy.put(payload.duplicate()).flip();
+    ByteBuffer copy = GridRouter.copyBuffer(payload);
     loop.execute(() -> receiver.onMessage(worker, header, copy));
     if (onDelivered != null) {
       loop.execute(onDelivered);
     }
   }
 
+  void setUsesRelays(boolean usesRelays) {
+    this.usesRelays = usesRelays;
+  }
+
+  /** With relays, silence indicates a cut only once every kind of route has failed. */
+  boolean isSilent(ReliableLink link) {
+    return link.isPeerSilent()
+        && (!usesRelays || link.getUnansweredProbeCount() > GridRouter.ROUTE_CYCLE_LENGTH);
+  }
+
   void onFrame(Peer sender, byte[] header, ByteBuffer payload) {
-    dispatchFrame(sender, header, (link, frame) -> link.onFrame(frame, payload));
+    dispatchFrame(
+        sender,
+        header,
+        (frame, worker) -> {
+          if (frame.hasRemaining()) {
+            getLink(worker).onFrame(frame, payload);
+          } else {
+            router.onBatch(payload);
+          }
+        });
   }
 
   void onDeferredFrame(Peer sender, byte[] header) {
-    dispatchFrame(sender, header, ReliableLink::onDeferredFrame);
+    dispatchFrame(sender, header, (frame, worker) -> getLink(worker).onDeferredFrame(frame));
   }
 
+  private void onRoutedFrame(int routeIndex, byte[] header, ByteBuffer payload) {
+    dispatchFrame(
+        /* sender= */ null,
+        header,
+        (frame, worker) -> {
+          router.adoptRoute(worker, routeIndex);
+          getLink(worker).onFrame(frame, payload);
+        });
+  }
+
+  /** {@code sender} is null for a frame of a batch, which only its binding epoch identifies. */
   private void dispatchFrame(
-      Peer sender, byte[] header, BiConsumer<ReliableLink, ByteBuffer> handler) {
+      @Nullable Peer sender, byte[] header, ObjIntConsumer<ByteBuffer> handler) {
     ByteBuffer frame = ByteBuffer.wrap(header).position(Long.BYTES);
     int worker = frame.getInt();
     int senderEpoch = frame.getInt();
@@ -96,8 +136,8 @@ final class AttemptLinks {
     if (senderEpoch > current.getEpoch()) {
       earlyFrames.add(() -> dispatchFrame(sender, header, handler));
     } else if (senderEpoch == current.getBindingEpoch(worker)
-        && current.getWorker(worker).getIncarnation() == sender.incarnation()) {
-      handler.accept(getLink(worker), frame);
+        && (sender == null || current.getWorker(worker).getIncarnation() == sender.incarnation())) {
+      handler.accept(frame, worker);
     }
   }
 
@@ -117,6 +157,7 @@ final class AttemptLinks {
 
   /** Ends the link of a slot that was vacated or bound. Its next use creates another. */
   void closeLink(int worker) {
+    router.resetRoute(worker);
     ReliableLink link = links.remove(worker);
     if (link != null) {
       link.close();
@@ -128,27 +169,44 @@ final class AttemptLinks {
   }
 
   private ReliableLink createLink(int worker) {
-    Placement current = placement.get();
-    Peer peer = Peer.of(current.getWorker(worker));
-    byte[] prefix =
-        ByteBuffer.allocate(PREFIX_BYTES)
-            .putLong(attemptId)
-            .putInt(workerIndex)
-            .putInt(current.getBindingEpoch(workerIndex))
-            .putInt(current.getBindingEpoch(worker))
-            .array();
+    Peer peer = Peer.of(placement.get().getWorker(worker));
     ReliableLink link =
         new ReliableLink(
             loop,
-            prefix,
+            encodePrefix(worker),
             (header, payload) -> {
-              activity.recordMessage((long) header.length + payload.remaining());
-              network.send(peer, Service.STAGE, header, payload);
+              if (usesRelays) {
+                router.sendFrame(worker, header, payload);
+              } else {
+                transmitMessage(peer, header, payload);
+              }
             },
             (header, payload) -> receiver.onMessage(worker, header, payload));
-    if (!current.isLive(worker)) {
+    link.setProbeTimeoutListener(() -> router.advanceRoute(worker));
+    if (!placement.get().isLive(worker)) {
       link.close();
     }
     return link;
+  }
+
+  /** The header of a batch is only the prefix. */
+  private void transmitBatch(ByteBuffer batch, int worker) {
+    if (placement.get().isLive(worker)) {
+      transmitMessage(Peer.of(placement.get().getWorker(worker)), encodePrefix(worker), batch);
+    }
+  }
+
+  private void transmitMessage(Peer peer, byte[] header, ByteBuffer payload) {
+    activity.recordMessage((long) header.length + payload.remaining());
+    network.send(peer, Service.STAGE, header, payload);
+  }
+
+  private byte[] encodePrefix(int worker) {
+    return ByteBuffer.allocate(PREFIX_BYTES)
+        .putLong(attemptId)
+        .putInt(workerIndex)
+        .putInt(placement.get().getBindingEpoch(workerIndex))
+        .putInt(placement.get().getBindingEpoch(worker))
+        .array();
   }
 }

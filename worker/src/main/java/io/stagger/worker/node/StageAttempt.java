@@ -93,6 +93,7 @@ final class StageAttempt implements StageContext {
     links =
         new AttemptLinks(
             loop,
+            groups,
             environment.network(),
             assignment.getAttemptId(),
             workerIndex,
@@ -209,7 +210,7 @@ final class StageAttempt implements StageContext {
             .clearUnreachableMembers()
             .addAllUnreachableMembers(links.listIncarnations(ReliableLink::isPeerUnreachable))
             .clearSilentMembers()
-            .addAllSilentMembers(links.listIncarnations(ReliableLink::isPeerSilent))
+            .addAllSilentMembers(links.listIncarnations(links::isSilent))
             .clearSpans()
             .addAllSpans(activity.takeSpans())
             .build();
@@ -339,6 +340,11 @@ final class StageAttempt implements StageContext {
   @Override
   public void send(int worker, MessageLite header, ByteBuffer payload) {
     links.send(worker, header.toByteArray(), payload, null);
+  }
+
+  @Override
+  public void setUsesRelays(boolean usesRelays) {
+    links.setUsesRelays(usesRelays);
   }
 
   @Override

@@ -66,12 +66,12 @@ public final class Topology {
 
   /** Returns the index of {@code worker} within its group. */
   public int getColumn(int worker) {
-    return worker - listGroupWorkers(getGroup(worker))[0];
+    return groups.getColumn(worker);
   }
 
   /** Returns the worker of {@code group} in {@code column}. Columns wrap in a smaller group. */
   public int getColumnWorker(int group, int column) {
-    return findColumnWorker(group, column, _ -> true);
+    return groups.getColumnWorker(group, column);
   }
 
   /** Returns the first usable worker of {@code group} from {@code column} on, or -1 if none is. */

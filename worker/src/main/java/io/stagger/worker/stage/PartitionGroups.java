@@ -80,6 +80,16 @@ public final class PartitionGroups {
     return index >= 0 ? index : -index - 2;
   }
 
+  /** Returns the index of {@code worker} within its group. */
+  public int getColumn(int worker) {
+    return worker - firstWorkers[getGroup(worker)];
+  }
+
+  /** Returns the worker of {@code group} in {@code column}. Columns wrap in a smaller group. */
+  public int getColumnWorker(int group, int column) {
+    return firstWorkers[group] + column % (firstWorkers[group + 1] - firstWorkers[group]);
+  }
+
   /** Returns the workers of {@code group} in ascending order, lost ones included. */
   public int[] listWorkers(int group) {
     return IntStream.range(firstWorkers[group], firstWorkers[group + 1]).toArray();

@@ -2,9 +2,13 @@ package io.stagger.worker.stage;
 
 import com.google.protobuf.MessageLite;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 
 /** The reliable links from this worker to the others of an attempt. */
 public interface StageLinks {
+  /** Two probe intervals of a link, and the round trips of a retransmission. */
+  Duration RELAY_BYPASS_TIME = Duration.ofSeconds(2);
+
   /**
    * Sends a message to a worker, which may be this one. Messages to one worker arrive exactly once
    * and in order while both are live; a pause or a network cut only delays them. Messages from and
@@ -17,6 +21,14 @@ public interface StageLinks {
 
   /** Sends without a delivery callback, which lets the receiver batch its acknowledgements. */
   void send(int worker, MessageLite header, ByteBuffer payload);
+
+  /**
+   * Sets whether this worker's messages pass through relays in its row and column of the grid. That
+   * sends their bytes twice, but needs O(sqrt(N)) connections, combines small messages, and
+   * bypasses a silent link or relay within {@link #RELAY_BYPASS_TIME}. Workers need not agree on
+   * it.
+   */
+  void setUsesRelays(boolean usesRelays);
 
   default void send(int worker, MessageLite header) {
     send(worker, header, ByteBuffer.allocate(0));

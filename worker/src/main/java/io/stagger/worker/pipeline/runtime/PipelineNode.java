@@ -23,6 +23,7 @@ import io.stagger.worker.runtime.proto.Envelope;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.StageBlocks;
 import io.stagger.worker.stage.StageControl;
+import io.stagger.worker.stage.StageLinks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
@@ -49,6 +50,7 @@ public final class PipelineNode implements FailureDetector.Listener {
       FailureDetector detector,
       TaskExecutor executor,
       StageBlocks blocks,
+      StageLinks links,
       StageControl control) {}
 
   private static final int SUCCESSOR_COUNT = 3;
@@ -100,6 +102,7 @@ public final class PipelineNode implements FailureDetector.Listener {
   private int setupRequestTerm;
   private @Nullable Long firstLossNanos;
   private boolean usesReplicas;
+  private boolean usesRelays;
 
   /** Fetched inputs, served chunks and unwritten blocks each take up to {@code bufferBytes}. */
   public PipelineNode(Services services, PipelineHost host, OutputStore store, long bufferBytes) {
@@ -157,6 +160,12 @@ public final class PipelineNode implements FailureDetector.Listener {
         (sender, _, payload) -> onMessage(sender, payload));
   }
 
+  /** See {@link StageLinks#setUsesRelays}. */
+  public void setUsesRelays(boolean usesRelays) {
+    this.usesRelays = usesRelays;
+    services.links.setUsesRelays(usesRelays);
+  }
+
   public void startPipeline(Phase firstPhase) {
     if (!isStarted()) {
       chain.addStep(firstPhase);
@@ -204,9 +213,14 @@ public final class PipelineNode implements FailureDetector.Listener {
     Duration silence = Duration.ofNanos(SILENCE_PER_WORKER.toNanos() * topology.getWorkerCount());
     // With second copies of the outputs, a suspicion repeats almost nothing.
     long delayNanos = silence.toNanos() + (usesReplicas ? 0 : age.toNanos() / AGE_DIVISOR);
+    if (usesRelays) {
+      // A paused relay must not make the workers behind it suspects.
+      delayNanos = Math.max(delayNanos, StageLinks.RELAY_BYPASS_TIME.toNanos());
+    }
     services.detector.setQueueDelay(Duration.ofNanos(delayNanos + overloadDelayNanos));
     // The first phase exchanges nothing, so its end has time for the handshakes.
-    if (chain.getStepCount() == 1
+    if (!usesRelays
+        && chain.getStepCount() == 1
         && age.compareTo(REQUEST_DELAY) > 0
         && queue.isIdle()
         && chain.getPhase(0).expectsAllPairs()) {

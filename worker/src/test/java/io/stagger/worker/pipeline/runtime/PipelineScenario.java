@@ -55,6 +55,7 @@ final class PipelineScenario implements AutoCloseable {
 
   IntFunction<OutputStore> storeFactory;
   long bufferBytes = 1 << 20;
+  boolean usesRelays;
   IntUnaryOperator preferredReader = task -> readers.apply(task).nextSetBit(0);
 
   /** A worker sends one copy of a block at a time, for this duration times its link's slowdown. */
@@ -141,6 +142,7 @@ final class PipelineScenario implements AutoCloseable {
                   detector,
                   executor,
                   delayWrites(context),
+                  context,
                   context),
               this,
               store,
@@ -173,6 +175,7 @@ final class PipelineScenario implements AutoCloseable {
 
     @Override
     public void start() {
+      node.setUsesRelays(usesRelays);
       node.start();
       if (topology.getPlacement().getBindingEpoch(topology.getLocalWorker()) == 0) {
         node.startPipeline(firstPhase);
