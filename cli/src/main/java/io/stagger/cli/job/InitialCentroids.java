@@ -21,6 +21,7 @@ import io.stagger.formats.point.PointReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -136,9 +137,11 @@ public final class InitialCentroids {
         CoordinateNames.parseNames(resolveVisibleSchema(input, inputOptions).description());
     List<Integer> order = names.stream().map(name -> findName(recorded, name)).toList();
     List<Integer> identity = IntStream.range(0, recorded.size()).boxed().toList();
-    return !order.equals(identity) && order.stream().sorted().toList().equals(identity)
-        ? order
-        : List.of();
+    if (order.stream().sorted().toList().equals(identity)) {
+      return order.equals(identity) ? List.of() : order;
+    }
+    CoordinateNames.checkSharedNames(recorded, names);
+    return List.of();
   }
 
   /**
@@ -169,9 +172,23 @@ public final class InitialCentroids {
     }
   }
 
+  /** The array may be a link into its output, or lie in a directory that is linked out of it. */
   private static Optional<JobStatus> findLocalJob(String arrayName) {
-    Matcher array = OUTPUT_ARRAY.matcher(arrayName);
-    return array.matches() ? JobFile.findJob(array.group(1)) : Optional.empty();
+    try {
+      List<String> names =
+          FileAccess.isS3Location(arrayName)
+              ? List.of(arrayName)
+              : List.of(
+                  FileAccess.resolveRealPath(arrayName).toString(),
+                  FileAccess.resolveLocation(Path.of(""), arrayName));
+      return names.stream()
+          .map(OUTPUT_ARRAY::matcher)
+          .filter(Matcher::matches)
+          .flatMap(array -> JobFile.findJob(array.group(1)).stream())
+          .findFirst();
+    } catch (IOException e) {
+      throw InputFile.createReadError(arrayName, e);
+    }
   }
 
   private static String getSchema(Optional<JobStatus> source) {
@@ -237,7 +254,7 @@ public final class InitialCentroids {
         && options.columns().isEmpty()
         && head.header() == FileHead.Header.DECLARED
         && head.listIndexes(Column.Role.DATA).size() > 1) {
-      throw createOrderError(head, "this machine cannot read those of the points", options);
+      throw createOrderError(head, "this machine sees no rows of the points", options);
     }
     if (!schema.head().hasNames()) {
       return List.of();

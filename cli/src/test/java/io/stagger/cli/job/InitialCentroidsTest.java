@@ -3,9 +3,17 @@ package io.stagger.cli.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stagger.api.result.ElementType;
+import io.stagger.formats.ReadOptions;
+import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.npy.NpyHeader;
+import io.stagger.formats.point.PointReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +35,54 @@ class InitialCentroidsTest {
   void rejectsReorderedNumbersBesidePointsWithoutNames() {
     assertThatThrownBy(() -> readReorderedCentroid(".1,.2,.3\n.4,.5,.6\n"))
         .hasMessageContaining("do not ascend");
+  }
+
+  @Test
+  void anOutputsCentroidsAreMatchedByNameThroughALink() throws IOException {
+    Path output = Files.createDirectory(directory.resolve("clusters"));
+    Files.writeString(
+        output.resolve("job.json"),
+        """
+        {"id": "job-1", "idempotencyKey": "key", "state": "COMPLETE", "seconds": {},
+         "schemas": {"input": "%s"}}
+        """
+            .formatted(
+                PointReader.resolveSchema(
+                        FileAccess.createUnrestricted().listFiles(writePoints("xy", "x,y")),
+                        ReadOptions.DEFAULT)
+                    .description()));
+    byte[] header = NpyHeader.encode(ElementType.FLOAT32, 1, 2);
+    ByteBuffer array = ByteBuffer.allocate(header.length + 8).order(ByteOrder.LITTLE_ENDIAN);
+    Path centroids =
+        Files.write(
+            output.resolve("centroids.npy"), array.put(header).putFloat(1).putFloat(2).array());
+    Path link = Files.createSymbolicLink(directory.resolve("latest.npy"), centroids);
+
+    for (Path location : List.of(centroids, link)) {
+      assertThat(
+              InitialCentroids.readCentroids(
+                      location.toString(), writePoints("yx", "y,x"), Map.of(), sideOptions)
+                  .values())
+          .containsExactly(2, 1);
+    }
+    assertThatThrownBy(() ->
+            InitialCentroids.readCentroids(
+                link.toString(), writePoints("yz", "y,z"), Map.of(), sideOptions))
+        .hasMessageContaining("'y' is coordinate 1 of the points, but 2");
+    assertThat(
+            InitialCentroids.readCentroids(
+                    link.toString(), writePoints("xz", "x,z"), Map.of(), sideOptions)
+                .values())
+        .containsExactly(1, 2);
+  }
+
+  @Test
+  void anEmptyFileOfPointsIsNamedAsACause() {
+    assertThatThrownBy(() -> readReorderedCentroid("")).hasMessageContaining("no rows");
+  }
+
+  private String writePoints(String name, String header) throws IOException {
+    return Files.writeString(directory.resolve(name), header + "\n.1,.2\n.3,.4\n").toString();
   }
 
   private float[] readReorderedCentroid(String points) throws IOException {

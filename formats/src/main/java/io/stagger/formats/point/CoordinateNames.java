@@ -5,8 +5,10 @@ import io.stagger.formats.FileHead;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -79,13 +81,28 @@ public final class CoordinateNames {
         : "%s... (%s%s)".formatted(PREFIX, DIGEST_PREFIX, findDigests(description).orElseThrow());
   }
 
-  /** Throws if the two descriptions have the same names in different orders. */
+  /** Throws if the two descriptions have the same names at different positions. */
   public static void checkCentroidOrder(String centroidDescription, String pointDescription) {
     String expected = findDigests(centroidDescription).orElse("");
     String actual = findDigests(pointDescription).orElse("");
     if (!actual.equals(expected) && actual.regionMatches(0, expected, 0, DIGEST_LENGTH)) {
       throw StaggerException.invalidInput(
           "the points have the columns of the centroids in another order; select the points' columns in the order of the centroids' input, or the centroids' columns by their positions");
+    }
+    checkSharedNames(parseNames(centroidDescription), parseNames(pointDescription));
+  }
+
+  /** Throws if a match by position would pair a name that both lists have with another one. */
+  public static void checkSharedNames(List<String> centroidNames, List<String> pointNames) {
+    Map<String, Integer> indexesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    centroidNames.forEach(name -> indexesByName.put(name, centroidNames.indexOf(name)));
+    for (int index = 0; index < Math.min(pointNames.size(), centroidNames.size()); index++) {
+      String name = pointNames.get(index);
+      if (!name.equalsIgnoreCase(centroidNames.get(index)) && indexesByName.containsKey(name)) {
+        throw StaggerException.invalidInput(
+            "'%.60s' is coordinate %d of the points, but %d of the centroids; select the points' columns in the order of the centroids' input, or the centroids' columns by their positions"
+                .formatted(name, index + 1, indexesByName.get(name) + 1));
+      }
     }
   }
 
