@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| Below 3 Mbit/s, the connection was lost. | The JDK's server gives a whole request 120 s, and five blocks of 8 MiB share the link. | `RequestTimer` applies that limit only until a request is authenticated. After that, only a stalled read or write times out. | `StalledPeerTest.onlyAnAuthenticatedBodyMayTakeLongerThanTheRequestTimeout`, which needs the new constructor; the failure was seen on real processes |
+| Below 3 Mbit/s, the connection was lost. | The JDK's server gives a whole request 120 s, and five blocks of 8 MiB share the link. | `RequestTimer` applies that limit only until a request is authenticated. After that, only a stalled read or write times out. | `StalledPeerTest.onlyAnAuthenticatedBodyMayTakeLongerThanTheRequestTimeout`, which needs the new constructor. On real processes, 41 MiB through a proxy of 2 Mbit/s failed before, and now take 186 s (one run each). |
 | With over 30,000 files, it was lost after all were sent. | The submission names every file, and exceeded 8 MiB. | The client estimates that size before it sends a block, and checks every JSON body. | `UploadLimitsTest.tooManyFilesAreRefusedBeforeAnyIsSent` failed before |
 | A client that paused beyond its lease exited with 2. | The leader's `NOT_FOUND` passed through. | It is `REFUSED`, exit code 3. | `UploadLimitsTest.anExpiredLeaseIsARefusal` failed before |
 

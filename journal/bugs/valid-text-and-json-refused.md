@@ -25,3 +25,7 @@
 | A quoted id that ends in a backslash, above an unpaired quote | Spark's escape in a field with a line break | `--quotes double` |
 | A split Matrix Market file with a large id in a later part | A [truncated one](truncated-matrix-beside-foreign-ids.md) beside another edge list | Correct the order |
 | gzip with zero padding | [Zeroed later members](zero-filled-text.md) | |
+
+## Variants
+
+152 generated variants of a CSV file, a weighted TSV file, an adjacency list and JSON Lines showed no new misread. The results differed only for other spellings of an id, which are other vertices, and for one word on a line of an adjacency list.

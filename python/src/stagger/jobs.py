@@ -229,7 +229,14 @@ def check_centroid_shape(shape: tuple[int, ...], k: OptionValue) -> None:
 def encode_centroids(centroids: npt.NDArray[Any], k: OptionValue) -> bytes:
     """Return the attachment `init` or `centroids`."""
     check_centroid_shape(centroids.shape, k)
+    check_not_masked(centroids, "centroids")
     return centroids.astype("<f4").tobytes()
+
+
+def check_not_masked(values: Any, description: str) -> None:
+    if np.ma.is_masked(values):
+        message = f"{description} has masked values; remove their rows, or fill them"
+        raise StaggerError("INVALID_INPUT", message)
 
 
 def encode_request(request: JobRequest) -> dict[str, Any]:

@@ -309,7 +309,7 @@ def _add_point_array(
     """Integers in `columns` count from 0, as in NumPy. Text has the syntax of the command."""
     if columns is not None and not any(isinstance(column, str) for column in columns):
         with translate_conversion_errors(f"points must be a 2-D array with the columns {columns}"):
-            points = np.asarray(points)[:, list(columns)]
+            points = np.ma.asarray(points)[:, list(columns)]
         columns = f"1-{points.shape[1]}"
     workspace.add_array("input", points, "points")
     workspace.options["columns"] = _join_names(columns)

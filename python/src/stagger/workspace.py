@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 
 from stagger.engine import run_command
 from stagger.errors import StaggerError
-from stagger.jobs import OptionValue
+from stagger.jobs import OptionValue, check_not_masked
 from stagger.locations import S3_SCHEME, Location
 from stagger.outputs import Output
 from stagger.tables import decode_dictionary, translate_conversion_errors
@@ -91,6 +91,7 @@ class Workspace:
     def add_array(self, option: str, values: Any, description: str) -> None:
         with translate_conversion_errors(f"{description} must be a 2-D array of numbers"):
             array = np.asarray(values)
+        check_not_masked(values, description)
         if array.ndim != 2 or array.dtype.kind not in "fiub":
             raise StaggerError(
                 "INVALID_INPUT",

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Lines of a source and any number of targets, as rows of an id and a list. */
 final class AdjacencyListSource implements RowSource {
   private static final int SAMPLE_LINE_COUNT = 1024;
+  private static final byte CTRL_Z = 0x1A;
   private static final Pattern DELIMITER = Pattern.compile("[,;| \\t\\x01]");
 
   private final ReadOptions options;
@@ -219,6 +220,9 @@ final class AdjacencyListSource implements RowSource {
 
   /** A line with another delimiter would pass as one id without targets. */
   private void checkLoneSource() {
+    if (fields.getLength(0) == 1 && fields.getBytes()[fields.getStart(0)] == CTRL_Z) {
+      throw createRowError("the line is Ctrl-Z, with which DOS ends a file; remove it");
+    }
     if (fields.getTrimmedCount() == 1
         && !fields.isQuoted(0)
         && options.delimiter() == null

@@ -200,10 +200,15 @@ final class JsonLinesSource implements RowSource {
     if (schema != null && !schema.head().fileName().equals(head.fileName())) {
       return;
     }
+    checkPositions("columns", "LIST", options.columns(), options);
+    checkPositions("id-column", "NAME", Stream.ofNullable(options.idColumn()).toList(), options);
+  }
+
+  private void checkPositions(
+      String optionName, String placeholder, List<String> selection, ReadOptions options) {
     List<String> firstKeys = List.copyOf(sampleRows.getFirst().keySet());
-    List<String> positions =
-        options.columns().stream().filter(ColumnSelection::isIndexRange).toList();
-    List<Integer> indexes = ColumnSelection.resolveIndexes("--columns", positions, head);
+    List<String> positions = selection.stream().filter(ColumnSelection::isIndexRange).toList();
+    List<Integer> indexes = ColumnSelection.resolveIndexes("--" + optionName, positions, head);
     if (indexes.stream().allMatch(index -> index < firstKeys.size())) {
       List<String> selected = indexes.stream().map(names::get).toList();
       List<String> selectedInFirstRow = indexes.stream().map(firstKeys::get).toList();
@@ -214,7 +219,7 @@ final class JsonLinesSource implements RowSource {
                     String.join(",", positions),
                     selectedInFirstRow.stream().limit(20).toList(),
                     selected.stream().limit(20).toList(),
-                    options.formatOption("columns", "LIST")));
+                    options.formatOption(optionName, placeholder)));
       }
     }
   }

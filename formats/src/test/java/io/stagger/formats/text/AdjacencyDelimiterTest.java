@@ -52,6 +52,12 @@ class AdjacencyDelimiterTest {
   }
 
   @Test
+  void theEndOfFileMarkOfDosIsNoVertex() {
+    assertThatThrownBy(() -> readEdges(".txt", List.of("ann bob\r\nbob ann\r\n\u001A"), Map.of()))
+        .hasMessageContaining("Ctrl-Z");
+  }
+
+  @Test
   void integersAndLoneWordsNeedNoOption() {
     assertThat(readEdges(".txt", List.of("1 2 3\n4\t5\n6 7\n", "8,9\n"), Map.of())).hasSize(5);
     assertThat(readEdges(".txt", List.of("zoe\n", "ann bob\nbob ann\n", "max\n"), Map.of()))

@@ -51,6 +51,14 @@ class JsonLinesTest {
   }
 
   @Test
+  void thePositionOfAnIdThatALongerRowShiftsIsRefused() {
+    InputFile file = createJson("{'id':'a','v':[1,2]}\n{'tag':'t','id':'b','v':[3,4]}\n");
+
+    assertThatThrownBy(() -> readPoints(file, Map.of("columns", "v", "id-column", "1"), 50))
+        .hasMessageContaining("--id-column NAME");
+  }
+
+  @Test
   void aMisspelledKeyIsNoOmittedOne() {
     ReadOptions options = ReadOptions.parse(Map.of("columns", "url,links"));
     String misspelled = "{'url':'a','link':['b']}\n";
