@@ -41,7 +41,7 @@ The reserved generations of [restored-export-generation](bugs/restored-export-ge
 
 **A deletion that no surviving disk has seen has no fix either.** If every worker that applied it has lost its data directory, all remaining disks equal those of a run without the command, in which the record must stay.
 
-A machine that no reporting worker has seen is not awaited. A worker remembers only the last 1,000 output paths, and none with a new data directory.
+A machine that no reporting worker has seen is not awaited. A worker remembers [the paths of a full catalog](bugs/restore-forgets-early-outputs.md), and none with a new data directory.
 
 This replaces the rules in [restore-after-deletion-fails-job](restore-after-deletion-fails-job.md), [moved-result-counts-as-released](bugs/moved-result-counts-as-released.md) and [restore-hides-night](bugs/restore-hides-night.md).
 
@@ -69,10 +69,10 @@ and the disks that it has seen on its own host and the next eight. A disk that t
 |---|---|
 | An accepted job | It resumes. If the blocks that the backup names were freed since, as when the job has finished, it fails with `DATA_LOST`; submit it again under a new key. |
 | A job or import that is not yet accepted | It fails, because its input may have changed since it ran. Submit it again. |
-| An unfinished export | It fails, because its location may hold a later output. Check that location, and export again if you need to. |
+| An unfinished export | Unless it is [recorded](bugs/restore-fails-recorded-export.md), it fails, because its location may hold a later output. Check that location, and export again if you need to. |
 | A result that has since expired or been deleted | It gives `DATA_LOST`, and its blocks count as unavailable until you delete its job. A repeated command runs the job again. |
 | Nothing: a later job or dataset | It is gone, and its id is never used again. |
-| Nothing: a later [output on the workers](../docs/formats.md#output-on-the-workers) | The workers report it. Each remembers the last 1,000 paths, in its data directory. The record has no centroids, so k-means can start only from a copy on the client's machine. |
+| Nothing: a later [output on the workers](../docs/formats.md#output-on-the-workers) | The workers report it. Each remembers the paths in its data directory. The record has no centroids, so k-means can start only from a copy on the client's machine. |
 | An output that was later deleted with `output delete` | It stays deleted if a reporting worker has applied that command. Otherwise the record returns. Repeat the command in both cases. |
 
 Blocks may have moved since the backup, and outputs may have been replaced. So the metadata proves no absence until each worker of the backup, and each that those have seen join since, has reported or is removed. Until then:

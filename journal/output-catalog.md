@@ -77,7 +77,7 @@ A listing commits the generation of each output that it has found. If that is be
 A deleted record stays, for the hosts that are down. At 100,000 records, which make a snapshot of about 150 MB, a new path replaces the oldest deleted record if no host is absent, and is otherwise refused.
 A higher generation that a worker reports after a restore becomes a record without centroids. A worker also reports the last record that it applied to each path, which may be a deletion.
 
-An export commits three times: it registers its attempt, records its generation once every staging directory has the file `prepared`, and ends after the renames.
+An export commits four times: it registers its attempt, records its generation once every staging directory has the file `prepared`, notes that all have renamed, and ends after the [replaced directories are deleted](bugs/failed-export-changes-output.md).
 After the record, the leader turns every failure into a wait and a retry, and the state machine ignores a failure that was in flight. If it is cancelled, or a restore loses the record, each worker renames its prepared directory itself. Workers delete no generation between a record and the end of its export.
 A staging directory of an earlier release holds the replaced output, and is moved back unless its attempt was confirmed.
 
@@ -86,7 +86,7 @@ A staging directory of an earlier release holds the replaced output, and is move
 | Fails or is cancelled before the record | No output changes. |
 | Fails on a machine after the record | It completes without that machine, as if it were down. |
 | Cannot complete after the record | It waits with a `waitReason` and retries every 10 s, also past its deadline. |
-| Is cancelled after the record, or ended by a metadata restore | The new generation stays. It is incomplete, and jobs refuse it, until each machine runs a worker and can rename. |
+| Is cancelled after the record | The new generation stays. It is incomplete, and jobs refuse it, until each machine runs a worker and can rename. |
 
 Once all parts are written, an export can be cancelled only while it has a `waitReason`.
 

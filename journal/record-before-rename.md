@@ -27,12 +27,19 @@
 
 At first a deadline, or a failure on every machine, ended a recorded export as `FAILED`, and the workers then renamed. That broke the promise that a failed export creates no output.
 `JobAborter` now turns each such failure into a wait. A failure can also be proposed just before the record commits, so entries of metadata version 1 ignore it.
-An export whose blocks are lost [renames what it has prepared](bugs/recorded-export-without-result.md). A restore still fails every running export, since the lost history may have replaced its output.
+An export whose blocks are lost [renames what it has prepared](bugs/recorded-export-without-result.md). If a prepared part is lost too, it [reverts](bugs/failed-export-changes-output.md), which is the one exception to the invariant. It also [survives a restore](bugs/restore-fails-recorded-export.md).
 
 ## Deletion
 
 `output delete` removes the exact generations that the record names. Removing every lower one would also delete an archive that a user has moved to the path while the worker was down.
 A directory with [added files](background-deletion.md) stays until they are moved. No directory is deleted while an export of its path is between its record and its end.
+
+## No whole output while all workers are down
+
+That has no fix while `OUTPUT/ranks` holds one generation. Take two machines that each have a part of the old and of the new output, and look at the first change of a path.
+If that machine loses its old part, the old output is not whole, and the other machine does not show its new part yet. If it shows both, a reader of the directory gets rows twice.
+Two disks share no atomic step, and the power can fail right then. The same holds for a machine that cannot write, if no other has its result.
+Both outputs are whole on the disks at that moment, partly in the staging directories, and the first workers to return complete the new one. One directory for each generation would avoid it, and break every reader.
 
 ## A healed link
 

@@ -35,7 +35,7 @@ A third independent tester (model) left one machine's link at the earlier night.
 
 Identifying an export by its most frequent real path was tried and undone. A fourth independent tester (model) added three machines with another link to two, and the replaced generation stayed current. Refusing such an export was rejected: it looks the same as one machine whose disk was replaced behind a link.
 
-**Remains.** With another target on each machine, a deletion by one machine's real path withdraws the record, and leaves the other machines' directories without naming them. So does a deletion after one machine's directory was moved behind a link.
+**[Since fixed](alternating-link-swaps-records.md).** With another target on each machine, a deletion by one machine's real path withdraws the record, and leaves the other machines' directories without naming them. So does a deletion after one machine's directory was moved behind a link.
 
 **Cost.** A lookup or deletion through a link needs a worker, and takes one round trip. While a worker is silent, a deletion takes 2 s more, and so does a lookup that no other worker confirms. Two control messages are new.
 

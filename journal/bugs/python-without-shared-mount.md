@@ -7,4 +7,4 @@
 - **Cost:** One listing for each search in such a parent. It waits for a failed host to be declared down.
 - **Test:** `test_download_on_a_worker_is_no_output_on_the_workers`, which had asserted the `None`, and `test_export_succeeds_although_this_machine_lacks_its_directory`.
 
-A parent with other entries is trusted, as by `stagger run`, since a worker's own downloads at that path would otherwise stop the search.
+A parent with other entries was trusted, until [that skipped a night](night-only-on-the-workers.md).

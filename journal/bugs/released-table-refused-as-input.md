@@ -14,6 +14,7 @@ Every file must be a part, and every `job.json` must be equal. At least two mach
 **Cost.** Such a job reads text parts once more, on one thread per machine, and the headers or footers of other parts. Not measured. Any other refusal for a missing directory now follows the second pass.
 
 **Limit.** `job.json` states no row count for the tables of a custom exact-round job, so those still need the empty directory. Such a job may write any number of rows, so a complete table equals what remains of a larger one after its last part is deleted.
+No rule tells the two runs apart: one job writes parts 0 and 1 on machines A and B, and C has only `job.json`. Another also writes part 2 on C, whose table is then deleted. All files can be equal, and the second run must be refused.
 `EarlierReleaseTableScenarioTest.readsTheTableOfACustomExactRoundJob` is expected to fail.
 
 **Tests.** `OutputAsInputScenarioTest.aJobReadsAnEarlierReleasesTableOfWhichAMachineHasNoPart` was expected to fail. `EarlierReleaseTableScenarioTest.readsAllRows` failed before, and the other tests of that class cover the refusals.

@@ -10,7 +10,6 @@
 
 **Option not taken.** Skipping every unreadable file of a hint would hide a `--warm-start` that names the wrong files.
 
-**Limit.** A truncated part still fails the job if its output has no `_GENERATION_PARTS`, like a download. [A later fix](truncated-compressed-part.md) covers compressed parts.
-`UnrecordedOutputScenarioTest.aWarmStartWithoutAListOfPartsSkipsATruncatedParquetPart` is expected to fail.
+**Limit.** Later fixes cover [compressed parts](truncated-compressed-part.md), and [outputs without `_GENERATION_PARTS`](damaged-part-fails-warm-start.md).
 
 **Tests.** `OutputAsInputScenarioTest.aWarmStartSkipsATruncatedParquetPart` failed with that message before. `aWarmStartWhosePartsAreAllTruncatedStartsCold` covers the empty rest.

@@ -151,7 +151,9 @@ final class S3Publication {
           new PublicationClaim(token, revoked, jobFile).formatJson(),
           state.claimFile());
     }
-    throw new IOException("the server has rejected every conditional write of " + claimLocation);
+    throw new IOException(
+        "the server has rejected every conditional write of %s, or lists it under another key, as SeaweedFS does after a backslash"
+            .formatted(claimLocation));
   }
 
   private boolean excludesThisExport(PublicationClaim claim) {

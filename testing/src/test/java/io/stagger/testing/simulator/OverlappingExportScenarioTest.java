@@ -660,11 +660,7 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
     simulator.runUntil(
         () -> Files.exists(mountHost(0).resolve("out")) && hasNewOutput(0), Duration.ofSeconds(5));
     loseAllBlocks();
-    try (Stream<Path> entries = Files.list(mountHost(3))) {
-      for (Path entry : entries.filter(path -> path.toString().contains("staging")).toList()) {
-        FileOperations.deleteTree(entry);
-      }
-    }
+    deleteStagingDirectories(3);
 
     restartStoppedWorkers();
     simulator.runFor(Duration.ofMinutes(1));
@@ -761,6 +757,32 @@ class OverlappingExportScenarioTest extends CoordinatorScenario {
 
     assertThat(countNewOutputs()).isZero();
     assertThat(readGeneration(1)).isEqualTo(getRecordedGeneration());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The lost history may have completed the export, so its record is not reverted",
+      withExceptions = AssertionError.class)
+  void aRestoredExportThatLosesItsResultAndAPreparedPartChangesNoOutput() throws IOException {
+    overwriteUntilRecord();
+    loseAllBlocks();
+    cluster.listCoordinators().forEach(NodeSlot::losePower);
+    cluster.getConsensus().declareRestore(cluster.getConsensus().takeBackup());
+    cluster.listCoordinators().forEach(NodeSlot::startIfStopped);
+    deleteStagingDirectories(3);
+
+    restartStoppedWorkers();
+    simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(countNewOutputs()).isZero();
+  }
+
+  private void deleteStagingDirectories(int host) throws IOException {
+    try (Stream<Path> entries = Files.list(mountHost(host))) {
+      for (Path entry : entries.filter(path -> path.toString().contains("staging")).toList()) {
+        FileOperations.deleteTree(entry);
+      }
+    }
   }
 
   private boolean isOnFirstHost(WorkerSlot worker) {
