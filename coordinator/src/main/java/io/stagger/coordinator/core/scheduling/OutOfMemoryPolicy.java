@@ -160,11 +160,15 @@ public final class OutOfMemoryPolicy {
     if (!isMovableIteration(stage)) {
       return workers;
     }
-    JobMemory memory = getMemory(stage.job());
-    List<WorkerInfo> eligible =
-        workers.stream().filter(worker -> findModelShortage(memory, worker) == null).toList();
+    List<WorkerInfo> eligible = omitUndersized(stage.job(), workers);
     eligible = fullDisks.selectWorkers(stage.job().getSpec(), stage.getSource(), eligible);
     return lacksMemory(stage, eligible) ? omitSmallWorkers(eligible) : eligible;
+  }
+
+  /** Returns those of {@code workers} that are not known to be too small for the job's model. */
+  List<WorkerInfo> omitUndersized(JobRecord job, List<WorkerInfo> workers) {
+    JobMemory memory = getMemory(job);
+    return workers.stream().filter(worker -> findModelShortage(memory, worker) == null).toList();
   }
 
   /** Returns null, and ends the job's suspension, once {@code workers} may have enough memory. */
