@@ -151,9 +151,30 @@ public final class InputListing {
    * those again wherever they skip bytes of the input.
    */
   public List<List<FileRange>> listRuns(int worker, long runCount) {
+    return divideIntoRuns(rangesByWorker.get(worker), runCount);
+  }
+
+  /**
+   * Like {@link #listRuns}, but the files of a run are on the same hosts, so each of those can read
+   * all of it. A run may then be half as large again as the mean.
+   */
+  List<List<FileRange>> listRunsByHostSet(int worker, long runCount) {
+    double runsPerByte = (double) runCount / (double) Math.max(1, getAssignedBytes(worker));
+    return rangesByWorker.get(worker).stream()
+        .collect(Collectors.groupingBy(this::findHostSet, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(ranges ->
+            divideIntoRuns(
+                ranges, Math.max(1, Math.round(runsPerByte * (double) countBytes(ranges)))))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<List<FileRange>> divideIntoRuns(List<FileRange> ranges, long runCount) {
     int[] weights = IntStream.generate(() -> 1).limit(runCount).toArray();
     List<List<FileRange>> runs = new ArrayList<>();
-    for (List<FileRange> run : divideRanges(rangesByWorker.get(worker), weights)) {
+    for (List<FileRange> run : divideRanges(ranges, weights)) {
       int start = 0;
       for (int end = 1; end <= run.size(); end++) {
         if (end == run.size() || !areAdjacent(run.get(end - 1), run.get(end))) {

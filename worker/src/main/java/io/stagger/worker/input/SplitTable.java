@@ -41,8 +41,8 @@ public final class SplitTable {
   private final Set<Long> firstDiskIds;
   private final List<Split> splits = new ArrayList<>();
 
-  /** By the host sets of a split's files, which are none if every host can read them. */
-  private final Map<Set<ByteString>, BitSet> readersByHostSets = new HashMap<>();
+  /** By the host set of a split's files, which is empty if every host can read them. */
+  private final Map<Optional<ByteString>, BitSet> readersByHostSet = new HashMap<>();
 
   public SplitTable(InputListing listing, List<WorkerInfo> firstWorkers) {
     this.listing = listing;
@@ -59,7 +59,7 @@ public final class SplitTable {
           Math.max(
               (long) SPLITS_PER_THREAD * threadCount,
               Math.ceilDiv(listing.getAssignedBytes(slot), maxBytes));
-      for (List<FileRange> run : listing.listRuns(slot, splitCount)) {
+      for (List<FileRange> run : listing.listRunsByHostSet(slot, splitCount)) {
         splits.add(new Split(run, slot));
       }
     }
@@ -72,18 +72,15 @@ public final class SplitTable {
 
   /** Returns the slots that can read {@code split}, a set that {@link #updateReaders} changes. */
   public BitSet findReaders(Split split, Placement placement) {
-    return readersByHostSets.computeIfAbsent(
-        split.ranges.stream()
-            .map(listing::findHostSet)
-            .flatMap(Optional::stream)
-            .collect(Collectors.toSet()),
-        hostSets -> computeReaders(hostSets, placement));
+    return readersByHostSet.computeIfAbsent(
+        listing.findHostSet(split.ranges.getFirst()),
+        hostSet -> computeReaders(hostSet, placement));
   }
 
   public void updateReaders(Placement placement) {
-    readersByHostSets.forEach((hostSets, readers) -> {
+    readersByHostSet.forEach((hostSet, readers) -> {
       readers.clear();
-      readers.or(computeReaders(hostSets, placement));
+      readers.or(computeReaders(hostSet, placement));
     });
   }
 
@@ -91,11 +88,11 @@ public final class SplitTable {
    * A new host reads no path, because nothing shows that it has the same files there. A new disk
    * may be that of an empty machine with a lost one's name, so it reads only what all hosts see.
    */
-  private BitSet computeReaders(Set<ByteString> hostSets, Placement placement) {
+  private BitSet computeReaders(Optional<ByteString> hostSet, Placement placement) {
     BitSet readers = new BitSet();
     readers.set(0, placement.getSlotCount());
-    for (ByteString hostSet : hostSets) {
-      Set<String> hosts = Set.copyOf(listing.listHostNames(Hosts.decodeSet(hostSet)));
+    if (hostSet.isPresent()) {
+      Set<String> hosts = Set.copyOf(listing.listHostNames(Hosts.decodeSet(hostSet.get())));
       boolean isShared = hosts.containsAll(firstHosts);
       for (int slot = 0; slot < placement.getSlotCount(); slot++) {
         WorkerInfo worker = placement.getWorker(slot);
