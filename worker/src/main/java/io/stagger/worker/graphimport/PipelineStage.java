@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A stage that lists its input files, and runs a pipeline whose first phase reads them. */
@@ -130,6 +131,7 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
 
   @Override
   protected final void applyPlacement(Placement previous, Placement current) {
+    IntStream.of(current.listLostSlots(previous)).forEach(input::onWorkerLost);
     if (plan != null) {
       plan.splits.updateReaders(current);
     }

@@ -2,11 +2,13 @@ package io.stagger.worker.input;
 
 import io.stagger.transport.DeflatedMessages;
 import io.stagger.transport.proto.CommitKind;
+import io.stagger.transport.proto.InputHolders;
 import io.stagger.transport.proto.JobSummary;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.ResourceEstimate;
 import io.stagger.worker.input.proto.FileRange;
 import io.stagger.worker.input.proto.InputMessage;
+import io.stagger.worker.input.proto.ListedFile;
 import io.stagger.worker.input.proto.ListedInput;
 import io.stagger.worker.input.proto.Listing;
 import io.stagger.worker.runtime.Channel;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -33,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * root commits the result as the checkpoint with sequence 0, and sends it down.
  */
 public final class StageInput {
+  private static final String LOSS_REASON = "a worker was lost before the input was listed";
+
   private record Callbacks(
       Function<InputListing, ResourceEstimate> estimator, Consumer<InputListing> onListed) {}
 
@@ -40,6 +45,10 @@ public final class StageInput {
   private record Committed(Listing listing, InputListing plan, ByteBuffer encoded) {}
 
   private record Validated(Committed planned, Manifest checkpoint) {}
+
+  // A checkpoint names at most 200 kB of holders. More hosts are rarely all excluded.
+  private static final int MAX_HOLDER_SET_COUNT = 10_000;
+  private static final int MAX_HOLDER_SET_SIZE = 3;
 
   private final Channel<InputMessage> channel;
   private final TaskExecutor executor;
@@ -52,6 +61,11 @@ public final class StageInput {
   private final SplitResolver resolver;
   private final HostLister lister;
   private final List<Listing> partialListings = new ArrayList<>();
+
+  /** The children whose listings of the current pass have not arrived. Only the root uses it. */
+  private final BitSet awaitedChildren = new BitSet();
+
+  private boolean hasLostLister;
   private @Nullable Callbacks callbacks;
   private @Nullable Listing ownListing;
   private boolean hasChecksums;
@@ -84,6 +98,7 @@ public final class StageInput {
       boolean isJoiner) {
     callbacks = new Callbacks(estimator, onListed);
     if (isLister(worker) && !isJoiner) {
+      awaitChildren();
       lister.listInputs(listing -> {
         ownListing = listing;
         addPartialListing(listing);
@@ -93,6 +108,7 @@ public final class StageInput {
 
   void onMessage(int sender, InputMessage message, ByteBuffer payload) {
     if (message.hasPartialListing()) {
+      awaitedChildren.clear(sender);
       executor.runBlocking(() -> decodeListing(payload), this::addPartialListing);
     } else if (message.hasChecksumRequest()) {
       sendToChildren(message, payload);
@@ -106,6 +122,24 @@ public final class StageInput {
       sendToChildren(message, payload);
       applyListing(payload);
     }
+  }
+
+  /** Restarts the stage if the root still needs a listing that {@code lost} makes or forwards. */
+  public void onWorkerLost(int lost) {
+    if (worker == WorkerTree.ROOT && hasListerInSubtree(lost)) {
+      hasLostLister = true;
+      if (awaitedChildren.get(lost) || awaitedChildren.get(tree.getParent(lost))) {
+        control.restartStage(LOSS_REASON);
+      }
+    }
+  }
+
+  private void awaitChildren() {
+    IntStream.of(tree.listChildren(worker)).forEach(awaitedChildren::set);
+  }
+
+  private boolean hasListerInSubtree(int child) {
+    return IntStream.of(tree.listSubtree(child)).anyMatch(this::isLister);
   }
 
   /** Returns the committed listing, for a worker that the tree does not reach. */
@@ -150,9 +184,7 @@ public final class StageInput {
   private void addPartialListing(Listing listing) {
     partialListings.add(listing);
     long reportingChildCount =
-        IntStream.of(tree.listChildren(worker))
-            .filter(child -> IntStream.of(tree.listSubtree(child)).anyMatch(this::isLister))
-            .count();
+        IntStream.of(tree.listChildren(worker)).filter(this::hasListerInSubtree).count();
     if (partialListings.size() < reportingChildCount + (isLister(worker) ? 1 : 0)) {
       return;
     }
@@ -173,6 +205,10 @@ public final class StageInput {
 
   private void onMerged(Listing merged) {
     if (!hasChecksums && rules.needsSecondPass(merged)) {
+      if (hasLostLister) {
+        control.restartStage(LOSS_REASON);
+      }
+      awaitChildren();
       InputMessage request = InputMessage.newBuilder().setChecksumRequest(true).build();
       executor.submitTask(
           Priority.NORMAL,
@@ -196,10 +232,33 @@ public final class StageInput {
                     .putAllInputVersions(plan.describeVersions())
                     .build())
             .setEstimate(plan.getEstimate())
+            .addAllInputHolders(listInputHolders(merged))
             .build();
     return new Validated(
         new Committed(merged, plan, encodeWithoutManifests(plan.getAnnotatedListing())),
         checkpoint);
+  }
+
+  /** Lets the leader keep a holder of each file in the job when it excludes workers. */
+  private List<InputHolders> listInputHolders(Listing merged) {
+    List<String> hostNames = rules.hosts().listAllNames();
+    return IntStream.range(0, merged.getInputsCount())
+        .filter(index ->
+            HostLister.isLocalPath(rules.specs().get(index))
+                && !InputCompleteness.isHint(
+                    rules.assignment().getSpec(), rules.specs().get(index)))
+        .mapToObj(merged::getInputs)
+        .flatMap(input -> input.getFilesList().stream())
+        .map(ListedFile::getHosts)
+        .distinct()
+        .map(Hosts::decodeSet)
+        .filter(hosts ->
+            hosts.cardinality() > 1
+                && hosts.cardinality() <= Math.min(MAX_HOLDER_SET_SIZE, hostNames.size() - 1))
+        .limit(MAX_HOLDER_SET_COUNT)
+        .map(hosts -> hosts.stream().mapToObj(host -> hostNames.get(host).hashCode()).toList())
+        .map(hashes -> InputHolders.newBuilder().addAllHostHashes(hashes).build())
+        .toList();
   }
 
   private void commitListing(Validated validated) {

@@ -131,6 +131,22 @@ class ImportFaultsTest {
         .hasMessageContaining("before the input was listed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"validate listing", "plan phase"})
+  void aDeathAfterTheWorkersListingHasArrivedRestartsNothing(String taskName) {
+    ImportFixture fixture = createFixture("range");
+    fixture.harness.setTaskDuration(name -> {
+      taskNames.add(name);
+      return TASK_DURATION;
+    });
+
+    fixture.startImport();
+    fixture.harness.runUntil(() -> taskNames.contains(taskName));
+    fixture.harness.killWorker(2);
+
+    assertThat(fixture.readEdgeLines(fixture.harness.awaitFinalCommit())).isEqualTo(lines);
+  }
+
   @Test
   void storesAGraphWhoseOutputsExceedMemory() {
     ImportFixture fixture =

@@ -190,7 +190,6 @@ public final class PipelineNode implements FailureDetector.Listener {
       fetcher.onSlotLost(slot);
       isSchedulerLost |= slot == schedulerSlot;
       if (scheduler != null) {
-        checkStarted();
         scheduler.onSlotLost(slot);
       }
     }
@@ -323,18 +322,13 @@ public final class PipelineNode implements FailureDetector.Listener {
   }
 
   private void startTerm(int newTerm) {
-    checkStarted();
+    if (!isStarted()) {
+      services.control.restartStage("the scheduler was lost before its successor had the listing");
+    }
     followScheduler(newTerm, topology.getLocalWorker());
     scheduler = createScheduler(/* collectsInventories= */ true);
     if (usesReplicas) {
       scheduler.enableReplicas();
-    }
-  }
-
-  /** The stage distributes the setup without regard to lost workers. */
-  private void checkStarted() {
-    if (!isStarted()) {
-      services.control.restartStage("a worker was lost before the input was listed");
     }
   }
 
