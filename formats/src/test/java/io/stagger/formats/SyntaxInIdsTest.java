@@ -237,9 +237,10 @@ class SyntaxInIdsTest {
         .hasMessageContaining("--target-separator");
   }
 
-  @Test
-  void anLglFileWithWordSourcesIsRefused() {
-    String text = "# ann\n" + repeatRow("@ 5") + "# bob\n1 2\n";
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-"})
+  void anLglFileWithWordSourcesIsRefused(String sign) {
+    String text = "# ann\n" + repeatRow(sign + "@ 5") + "# bob\n" + sign + "1 2\n";
 
     assertThatThrownBy(() -> readEdges("input", text, Map.of())).hasMessageContaining("LGL");
   }

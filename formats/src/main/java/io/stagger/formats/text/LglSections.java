@@ -43,7 +43,7 @@ final class LglSections {
             && options.hasComments() == null
             && SOURCE.matcher(comment).matches()
             && !leadingComments.contains(comment)
-            && (hasSourceOfTargetType || lines.isBeforeDigit());
+            && (hasSourceOfTargetType || lines.isBeforeInteger());
     return startsSection
         ? Optional.of(
             "%s may name the source of the lines below it in %s, or pass %s if each of those lines has its own source"

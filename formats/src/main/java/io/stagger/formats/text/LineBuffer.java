@@ -89,15 +89,13 @@ final class LineBuffer {
     return !isAfterUnterminatedLine() && (bytes[index] != '\n' || readByteBefore(index) != '\r');
   }
 
-  /**
-   * Returns whether the window shows a further line, even of a later split, with a leading digit.
-   */
-  boolean isBeforeDigit() {
+  /** Returns whether the window shows a further line, even of a later split, like an integer. */
+  boolean isBeforeInteger() {
     int index = position;
     while (index < filledLength && isTerminator(bytes[index])) {
       index++;
     }
-    return index < filledLength && Character.isDigit(bytes[index]);
+    return index < filledLength && (Character.isDigit(bytes[index]) || bytes[index] == '-');
   }
 
   private int readByteBefore(int index) {
