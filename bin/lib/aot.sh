@@ -14,7 +14,21 @@ is_cache_directory_current() {
 }
 
 describe_worker_files() {
-  cksum "$1"/{worker.options,vector.jar} 2>&1
+  cksum "$1"/{worker.options,unprofiled.options,processor,vector.jar} 2>&1
+}
+
+describe_processor() {
+  grep -s -m 1 -E '^(flags|Features)' /proc/cpuinfo || true
+}
+
+# get_worker_option DIRECTORY: the profiles name the vector classes of the recording's processor.
+# With another vector width, C2 compiles k-means' kernels for the wrong classes.
+get_worker_option() {
+  if [[ $(<"$1/processor") == "$(describe_processor)" ]]; then
+    echo "@$1/worker.options"
+  else
+    echo "@$1/unprofiled.options"
+  fi
 }
 
 # has_worker_files DIRECTORY: a worker fails without their content, whereas it ignores a bad cache.
@@ -32,10 +46,10 @@ select_aot_options() {
   if is_cache_directory_current "$aot_directory" && has_worker_files "$aot_directory"; then
     client_aot_option=-XX:AOTCache=$aot_directory/client.aot
     coordinator_aot_option=-XX:AOTCache=$aot_directory/coordinator.aot
-    worker_aot_option=@$aot_directory/worker.options
+    worker_aot_option=$(get_worker_option "$aot_directory")
   fi
   if is_cache_directory_current "$aot_directory/local" && has_worker_files "$aot_directory/local"; then
-    local_aot_option=@$aot_directory/local/worker.options
+    local_aot_option=$(get_worker_option "$aot_directory/local")
   fi
 }
 
@@ -80,7 +94,7 @@ replace_caches() {
   if command -v flock >/dev/null; then flock "${@:2}" 9 || return 0; fi
   installation=$(describe_installation)
   if is_cache_directory_current "$cache_directory"; then return; fi
-  rm -rf "$cache_directory"/{stamp,checksums,worker.options,*.aot,work.*}
+  rm -rf "$cache_directory"/{stamp,checksums,processor,*.options,*.aot,work.*}
   sync "$cache_directory"
   train_and_assemble "train_$1" </dev/null >"$cache_directory/log" 2>&1 ||
     echo "That failed; see $cache_directory/log" >&2
@@ -100,9 +114,12 @@ train_and_assemble() {
   wait
   "$1" && assemble_cache worker "$worker_options" "@$work_directory/worker.options" && wait &&
     echo "\"-XX:AOTCache=$cache_directory/worker.aot\"" >>"$work_directory/worker.options" &&
-    sync "$work_directory"/{*.aot,worker.options} "$cache_directory/vector.jar" &&
+    cp "$work_directory"/{worker,unprofiled}.options &&
+    echo -XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining >>"$work_directory/unprofiled.options" &&
+    describe_processor >"$work_directory/processor" &&
+    sync "$work_directory"/{*.aot,*.options,processor} "$cache_directory/vector.jar" &&
     [[ $(describe_installation) == "$installation" ]] &&
-    mv -f "$work_directory"/{*.aot,worker.options} "$cache_directory" &&
+    mv -f "$work_directory"/{*.aot,*.options,processor} "$cache_directory" &&
     describe_worker_files "$cache_directory" >"$cache_directory/checksums"
 }
 

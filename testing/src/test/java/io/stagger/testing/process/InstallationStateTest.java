@@ -24,8 +24,8 @@ class InstallationStateTest {
         source "$1/bin/lib/java.sh"
         aot_directory=$2
         describe_installation >"$2/stamp"
-        echo content | tee "$2/worker.options" >"$2/vector.jar"
-        cksum "$2"/{worker.options,vector.jar} >"$2/checksums"
+        echo content | tee "$2"/{worker.options,unprofiled.options,processor} >"$2/vector.jar"
+        describe_worker_files "$2" >"$2/checksums"
         truncate -s %d "$2/$3"
         select_aot_options
         echo "$worker_aot_option"
@@ -43,8 +43,8 @@ class InstallationStateTest {
         """
         mkdir "$2/lib" "$2/cds"
         cp -r "$1/bin" "$2"
-        echo old | tee "$2"/lib/stagger-{cli,worker}.jar "$2"/cds/{worker.options,vector.jar} >/dev/null
-        cksum "$2"/cds/{worker.options,vector.jar} >"$2/cds/checksums"
+        echo old | tee "$2"/lib/stagger-{cli,worker}.jar "$2"/cds/{worker.options,unprofiled.options,processor,vector.jar} >/dev/null
+        cksum "$2"/cds/{worker.options,unprofiled.options,processor,vector.jar} >"$2/cds/checksums"
         touch -d 2001-01-01 "$2"/lib/*
         (source "$2/bin/lib/java.sh"; describe_installation >"$2/cds/stamp")
         (source "$2/bin/lib/java.sh"; echo "$client_aot_option")
@@ -55,6 +55,26 @@ class InstallationStateTest {
 
     assertThat(runBash(script, name).lines())
         .containsExactly("-XX:AOTCache=" + directory + "/cds/client.aot", "-Xshare:auto");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', worker.options", "avx1024, unprofiled.options"})
+  void profilesAreUsedOnlyOnTheProcessorThatRecordedThem(String otherFlag, String expectedName)
+      throws IOException {
+    String script =
+        """
+        source "$1/bin/lib/java.sh"
+        aot_directory=$2
+        describe_installation >"$2/stamp"
+        echo content | tee "$2"/{worker,unprofiled}.options >"$2/vector.jar"
+        echo "$(describe_processor)$3" >"$2/processor"
+        describe_worker_files "$2" >"$2/checksums"
+        select_aot_options
+        echo "$worker_aot_option"
+        """;
+
+    assertThat(runBash(script, otherFlag))
+        .isEqualToIgnoringNewLines("@" + directory.resolve(expectedName));
   }
 
   @Test
@@ -69,7 +89,8 @@ class InstallationStateTest {
         echo old >cli/target/lib/stagger-cli.jar
         touch -d 2001-01-01 cli/target/lib/* && touch pom.xml
         source "$2/bin/lib/java.sh"
-        echo content | tee "$aot_directory"/local/{worker.options,vector.jar} >/dev/null
+        echo content | tee "$aot_directory"/local/{worker.options,unprofiled.options,vector.jar} >/dev/null
+        describe_processor >"$aot_directory/local/processor"
         describe_worker_files "$aot_directory/local" >"$aot_directory/local/checksums"
         describe_installation >"$aot_directory/local/stamp"
         select_aot_options

@@ -111,15 +111,20 @@ final class VectorGaps {
                 .reinterpretAsInts()
                 .min(rightScores.sub(rightThresholds).reinterpretAsInts());
         long target = minimaAddress + row * (long) VECTOR_BYTES;
-        long isNegative = testsSigns ? -minima.lt(0).toLong() >>> (Long.SIZE - 1) : 0;
+        // C2 boxes a vector that is the receiver of a call in a branch that has not run yet.
+        long isNegative =
+            testsSigns
+                ? -IntVector.zero(INTS).compare(VectorOperators.GT, minima).toLong()
+                    >>> (Long.SIZE - 1)
+                : 0;
         negativeRows |= isNegative << row;
         if (omitsNegativeRows && isNegative != 0) {
           if (isFirstPanel && left == 0) {
             IntVector.broadcast(INTS, Integer.MAX_VALUE).intoMemorySegment(MEMORY, target, ORDER);
           }
         } else if (!isFirstPanel || (WIDTH > 2 * LANES && left > 0)) {
-          minima
-              .min(IntVector.fromMemorySegment(INTS, MEMORY, target, ORDER))
+          IntVector.fromMemorySegment(INTS, MEMORY, target, ORDER)
+              .min(minima)
               .intoMemorySegment(MEMORY, target, ORDER);
         } else {
           minima.intoMemorySegment(MEMORY, target, ORDER);
