@@ -41,6 +41,17 @@ class JobActivityTest {
   }
 
   @Test
+  void listsASlowWorkerOnlyWhileItHasMissedFourPercentOfTheJob() {
+    startJob(8);
+    runSeconds(3, index -> new Load(1, index == 3 ? 3 : 1));
+    runSeconds(42, _ -> new Load(1, 1));
+    assertThat(listStragglers()).extracting(Straggler::getNodeId).containsExactly("w3");
+
+    runSeconds(10, _ -> new Load(1, 1));
+    assertThat(listStragglers()).isEmpty();
+  }
+
+  @Test
   void slowWorkerCostsItsMissedTimeOnlyIfTheOthersWait() {
     startJob(8);
     runSeconds(9, index -> index == 3 ? new Load(1, 3) : new Load(1, 1));

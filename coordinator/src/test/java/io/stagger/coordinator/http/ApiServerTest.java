@@ -94,6 +94,14 @@ class ApiServerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"/healthz", "/readyz"})
+  void aHealthCheckNeedsNoTokenAndHasNoBody(String path) throws Exception {
+    var response = sendRequest(HttpRequest.newBuilder(api.leaderUrl.resolve(path)));
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.body()).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "",

@@ -54,6 +54,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -143,6 +144,16 @@ class StaggerClientTest {
     api.leader.close();
     assertFailsWith(this::submitJob, ErrorCode.UNAVAILABLE)
         .hasMessageContaining("1 of 2 coordinators answer");
+  }
+
+  @Test
+  @Timeout(15)
+  void retriesEndBeforeTheLeaderTimeoutIfEveryCoordinatorRefusesConnections() {
+    client = new StaggerClient(api.config, Duration.ofSeconds(16));
+    api.leader.close();
+    api.follower.close();
+    assertFailsWith(client::listJobs, ErrorCode.UNAVAILABLE)
+        .hasMessageContaining("0 of 2 coordinators answer");
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -31,6 +32,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -144,6 +146,15 @@ class PeerRequestFilterTest {
     server.start();
     division = server.getDivision(RatisProperties.GROUP_ID);
     assertThat(appendEntries(1, VoteGuard.EMPTY_LOG, 1)).isTrue();
+  }
+
+  /** By default, Ratis closes a server whose JVM has paused for a minute. */
+  @Test
+  void noPauseReachesTheThresholdThatClosesTheServer() {
+    assertThat(
+            RaftServerConfigKeys.closeThreshold(division.getRaftServer().getProperties())
+                .toLong(TimeUnit.DAYS))
+        .isGreaterThan(3650);
   }
 
   /** Ratis starts the election timer in the transition to {@code RUNNING}. */

@@ -2,15 +2,19 @@ package io.stagger.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stagger.coordinator.core.ClusterService;
 import io.stagger.coordinator.metadata.JobStage;
 import io.stagger.coordinator.proto.JobState;
 import io.stagger.coordinator.proto.JobView;
+import io.stagger.testing.promises.UserJarFixture;
+import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.ExportSpec;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.worker.stage.TuningSwitches;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -137,6 +141,20 @@ class OutOfMemoryScenarioTest extends CoordinatorScenario {
     assertThat(job.getWaitReason()).contains("ran out of memory", "16,384 MiB", "--worker-memory");
     restartWorkers(4, 1L << 33);
     assertCompletesCorrectly(jobId);
+  }
+
+  @Test
+  void anAcceptedJobFromAJarFailsOnAClusterThatHasLostNoMemory(@TempDir Path directory)
+      throws IOException {
+    MemorySegment jar = UserJarFixture.buildJar(directory);
+    long leaseId = client.call(ClusterService::openUpload);
+    BlockRef jarBlock = client.call(service -> service.uploadBlock(leaseId, jar));
+
+    JobView job = awaitEnd(submitLargeJob(createSpec().putAttachments("jar", jarBlock), _ -> true));
+
+    assertThat(job.getAccepted()).isTrue();
+    assertThat(job.getState()).isEqualTo(JobState.JOB_STATE_FAILED);
+    assertThat(job.getFailure().getMessage()).contains("ran out of memory");
   }
 
   @Test
