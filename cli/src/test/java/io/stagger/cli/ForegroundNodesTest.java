@@ -60,22 +60,7 @@ class ForegroundNodesTest {
     var launcher = new NodeLauncher(cluster, /* attached= */ false);
     launcher.startNodes(List.of(getWorker(2)));
     ProcessHandle detached = waitForProcess(getWorker(2));
-    Process supervisor =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                "-Dstagger.home=" + System.getProperty("stagger.home"),
-                Main.class.getName(),
-                "cluster",
-                "start",
-                "--foreground",
-                "--workers",
-                "2",
-                "--cluster",
-                cluster.path().toString())
-            .redirectError(directory.resolve("supervisor.log").toFile())
-            .start();
+    Process supervisor = startSupervisor();
     try {
       await()
           .atMost(TIMEOUT)
@@ -91,6 +76,42 @@ class ForegroundNodesTest {
       supervisor.destroyForcibly().waitFor();
       launcher.stopNodes(cluster.listNodes());
     }
+  }
+
+  @Test
+  void supervisorExitsWithZeroOnceItsEphemeralWorkersHaveHandedOver() throws Exception {
+    cluster.updateMachineSettings(
+        Map.of("workers", "2", "worker-memory", "200m", "ephemeral", "true"));
+    Process supervisor = startSupervisor();
+    try {
+      CommandResult.runCommand(
+              directory, "cluster wait --workers 2 --timeout 2m --cluster @cluster")
+          .requireSuccess();
+
+      supervisor.destroy();
+
+      assertThat(supervisor.waitFor()).isZero();
+    } finally {
+      supervisor.destroyForcibly().waitFor();
+    }
+  }
+
+  private Process startSupervisor() throws IOException {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            "-Dstagger.home=" + System.getProperty("stagger.home"),
+            Main.class.getName(),
+            "cluster",
+            "start",
+            "--foreground",
+            "--workers",
+            "2",
+            "--cluster",
+            cluster.path().toString())
+        .redirectError(directory.resolve("supervisor.log").toFile())
+        .start();
   }
 
   @Test

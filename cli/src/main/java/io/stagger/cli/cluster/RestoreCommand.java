@@ -52,6 +52,7 @@ final class RestoreCommand extends ClusterCommand {
           "the options of 'coordinator restore' must follow 'restore'");
     }
     ClusterDirectory cluster = ClusterDirectory.open(getClusterPath());
+    cluster.checkUser();
     var backup = new MetadataBackup(backupPath);
     List<String> nodeIds =
         cluster.readSettings().getCoordinators().stream().map(CoordinatorAddress::id).toList();

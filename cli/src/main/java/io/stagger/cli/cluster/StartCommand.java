@@ -2,6 +2,7 @@ package io.stagger.cli.cluster;
 
 import io.stagger.api.StaggerException;
 import io.stagger.cli.console.ClusterCommand;
+import io.stagger.cli.console.ExitCodes;
 import io.stagger.cli.console.NamedOptions;
 import io.stagger.cli.launcher.ClusterDirectory;
 import io.stagger.cli.launcher.Node;
@@ -147,7 +148,10 @@ final class StartCommand extends ClusterCommand {
   /** Includes the nodes that another command has started, which are not attached. */
   private static void terminateNodes(NodeLauncher launcher) {
     try {
-      launcher.terminateAllNodes();
+      if (launcher.terminateAllNodes()) {
+        // The JVM would exit with the signal's code, which reports an incomplete handover.
+        Runtime.getRuntime().halt(ExitCodes.SUCCESS);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

@@ -215,8 +215,16 @@ public record ClusterDirectory(Path path) {
 
   /** Validates and stores {@code overrides}, which apply to the nodes that start from now on. */
   public void updateMachineSettings(Map<String, String> overrides) throws IOException {
+    checkUser();
     Settings stored = Settings.readFile(path.resolve(MACHINE_FILE));
     Settings previous = readSettings();
+    if (!previous.isLocal()
+        && LOOPBACK_HOST.equals(stored.values().get("host"))
+        && Files.exists(path.resolve("nodes").resolve("worker-0"))) {
+      throw StaggerException.invalidInput(
+          "%s has the nodes of a local cluster, but the %s of another; run 'cluster stop', move the directory aside, and copy the template again"
+              .formatted(path, CLUSTER_FILE));
+    }
     Settings updated = previous.withOverrides(overrides);
     int workerCount = updated.getWorkerCount();
     if (!stored.values().isEmpty() && !updated.getHost().equals(previous.getHost())) {
@@ -247,6 +255,18 @@ public record ClusterDirectory(Path path) {
     // A worker must also start on a full disk, since only it can free its blocks.
     if (!next.equals(stored)) {
       next.writeFile(path.resolve(MACHINE_FILE));
+    }
+  }
+
+  /** Throws if root is about to write files that the user of this machine's nodes cannot use. */
+  public void checkUser() throws IOException {
+    Path file = path.resolve(MACHINE_FILE);
+    if ("root".equals(System.getProperty("user.name"))
+        && Files.exists(file)
+        && !Files.getAttribute(file, "unix:uid").equals(0)) {
+      throw StaggerException.invalidInput(
+          "the nodes in %1$s belong to the user %2$s, who could not use root's files; run this command with 'sudo -u %2$s', or give the directory to root"
+              .formatted(path, Files.getOwner(file).getName()));
     }
   }
 
@@ -285,7 +305,9 @@ public record ClusterDirectory(Path path) {
         }
       }
     }
-    return nodes.stream().filter(node -> node.findProcess().isPresent()).toList();
+    return nodes.stream()
+        .filter(node -> node.findProcess().or(node::findExitingProcess).isPresent())
+        .toList();
   }
 
   public Node getWorker(Settings settings, int index) throws IOException {

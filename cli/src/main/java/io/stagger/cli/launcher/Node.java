@@ -52,9 +52,18 @@ public record Node(String id, Role role, int index, Path directory) {
 
   /** Returns the running process. Its last argument tells it from one that has reused the pid. */
   public Optional<ProcessHandle> findProcess() {
+    return readPidFile()
+        .filter(process -> endsWithDirectory(process.info().commandLine().orElse("").strip()));
+  }
+
+  /** Returns the process that has lost its command line, but may still hold the node's files. */
+  Optional<ProcessHandle> findExitingProcess() {
+    return readPidFile().filter(ProcessExits::isExiting);
+  }
+
+  private Optional<ProcessHandle> readPidFile() {
     try {
-      return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile()).strip()))
-          .filter(process -> endsWithDirectory(process.info().commandLine().orElse("").strip()));
+      return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile()).strip()));
     } catch (NoSuchFileException | NumberFormatException e) {
       return Optional.empty();
     } catch (IOException e) {

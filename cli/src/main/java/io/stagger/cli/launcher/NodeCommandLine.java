@@ -94,7 +94,9 @@ final class NodeCommandLine {
   /** A supervisor outlives the launch script's check of the cache's files. */
   private static String selectWorkerAotOption() {
     String option = System.getProperty("stagger.workerAotOption", "");
-    return option.startsWith("@") && Files.exists(Path.of(option.substring(1)))
+    return option.startsWith("@")
+            && Files.exists(Path.of(option.substring(1)))
+            && Files.exists(Path.of(option.substring(1)).resolveSibling("vector.jar"))
         ? option
         : "--add-modules=jdk.incubator.vector";
   }

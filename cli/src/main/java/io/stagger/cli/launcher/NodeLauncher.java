@@ -13,9 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -195,41 +197,58 @@ public final class NodeLauncher {
 
   /**
    * Kills the processes of {@code nodes} and waits for them. Nodes keep nothing that needs a flush.
+   *
+   * @throws StaggerException if a process has not exited within the timeout; all were killed
    */
-  public synchronized void stopNodes(List<Node> nodes) throws InterruptedException {
-    List<ProcessHandle> processes =
-        nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
-    processes.forEach(ProcessHandle::destroyForcibly);
+  public void stopNodes(List<Node> nodes) throws InterruptedException {
+    stopNodes(nodes, EXIT_TIMEOUT);
+  }
+
+  synchronized void stopNodes(List<Node> nodes, Duration timeout) throws InterruptedException {
+    Map<ProcessHandle, Node> nodesByProcess = new LinkedHashMap<>();
     for (Node node : nodes) {
+      Optional<ProcessHandle> running = node.findProcess();
+      running.ifPresent(ProcessHandle::destroyForcibly);
+      running.or(node::findExitingProcess).ifPresent(process -> nodesByProcess.put(process, node));
       Process child = startedProcesses.remove(node);
       if (child != null) {
-        child.destroyForcibly().waitFor();
+        nodesByProcess.put(child.destroyForcibly().toHandle(), node);
       }
     }
-    for (ProcessHandle process : ProcessExits.waitForExits(processes, EXIT_TIMEOUT)) {
-      System.err.printf(
-          "Process %d was killed, but has not exited after %d s. Its disk may be stalled; its node"
-              + " cannot start until it has exited.%n",
-          process.pid(), EXIT_TIMEOUT.toSeconds());
+    nodesByProcess
+        .keySet()
+        .retainAll(ProcessExits.waitForExits(List.copyOf(nodesByProcess.keySet()), timeout));
+    if (!nodesByProcess.isEmpty()) {
+      List<String> survivors = new ArrayList<>();
+      nodesByProcess.forEach(
+          (process, node) -> survivors.add("%s (process %d)".formatted(node.id(), process.pid())));
+      throw new StaggerException(
+          ErrorCode.DEADLINE_EXCEEDED,
+          "these nodes were killed, but have not exited after %d s: %s. Their disk may be stalled, and they cannot start until they have exited. The other nodes have stopped."
+              .formatted(timeout.toSeconds(), String.join(", ", survivors)));
     }
   }
 
   /**
    * Sends SIGTERM to this machine's workers, waits for their exits, and then kills every node. This
    * launcher starts no node afterwards.
+   *
+   * @return whether the workers are ephemeral, and have all exited after their handovers
    */
-  public synchronized void terminateAllNodes() throws IOException, InterruptedException {
+  public synchronized boolean terminateAllNodes() throws IOException, InterruptedException {
     isTerminated = true;
     List<Node> nodes = cluster.listRunningNodes();
     try {
-      List<ProcessHandle> workers =
-          nodes.stream()
-              .filter(node -> node.role() == Node.Role.WORKER)
-              .flatMap(node -> node.findProcess().stream())
-              .toList();
-      workers.forEach(ProcessHandle::destroy);
-      ProcessExits.waitForExits(
-          workers, StopSignal.getTimeout(cluster.readSettings().isEphemeral()));
+      List<Node> workers = nodes.stream().filter(node -> node.role() == Node.Role.WORKER).toList();
+      List<ProcessHandle> processes =
+          workers.stream().flatMap(node -> node.findProcess().stream()).toList();
+      processes.forEach(ProcessHandle::destroy);
+      boolean isEphemeral = cluster.readSettings().isEphemeral();
+      return ProcessExits.waitForExits(processes, StopSignal.getTimeout(isEphemeral)).isEmpty()
+          && isEphemeral
+          && workers.stream()
+              .map(startedProcesses::get)
+              .allMatch(child -> child == null || child.onExit().join().exitValue() == 0);
     } finally {
       nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
     }

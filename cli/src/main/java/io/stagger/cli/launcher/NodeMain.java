@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /** The main class of launched nodes. It omits the option parser, which costs start-up time. */
@@ -78,9 +79,11 @@ public final class NodeMain {
     CoordinatorConfig config = createCoordinatorConfig(cluster, node, settings);
     var server = CoordinatorServer.start(config);
     watchCoordinatorDisk(server, config);
+    var warmUp = new WarmUp(node.getWarmUpDirectory());
     if (settings.isWarmUpEnabled()) {
-      new WarmUp(node.getWarmUpDirectory())
-          .startOnCoordinator(() -> new StaggerClient(ClientConfig.read(cluster.path())));
+      warmUp.startOnCoordinator(() -> new StaggerClient(ClientConfig.read(cluster.path())));
+    } else {
+      warmUp.deleteFiles();
     }
     server.awaitTermination();
   }
@@ -129,14 +132,19 @@ public final class NodeMain {
     // These can hit a pool's thread between a task and its callback. A job's threads throw others.
     FatalErrors.installHandler(
         cause -> cause instanceof OutOfMemoryError || cause instanceof InternalError);
+    // The server can join the cluster before its start returns.
+    var startedServer = new CompletableFuture<WorkerServer>();
+    StopSignal.installHandler(startedServer, config.isEphemeral());
 
     try (var guard = MemoryGuard.start(settings.getWorkerMemoryBytes());
         var server =
             WorkerServer.start(config, warmUp::cancel, node::markRemoved, guard::requestRelease)) {
-      StopSignal.installHandler(server, config.isEphemeral());
+      startedServer.complete(server);
       server.watchDisk(DiskProbe.createForWorker(config.dataDirectory()));
       if (settings.isWarmUpEnabled()) {
         warmUp.startOnWorker(settings.getNativePoolBytes());
+      } else {
+        warmUp.deleteFiles();
       }
       Thread.currentThread().join();
     }

@@ -11,6 +11,11 @@ import java.util.List;
 final class ProcessExits {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
+  /** The kernel's PF_EXITING, and the index of the flags among the fields after the name. */
+  private static final long EXITING_FLAG = 4;
+
+  private static final int FLAGS_INDEX = 6;
+
   private ProcessExits() {}
 
   /** Returns the processes that have not exited within {@code timeout}. */
@@ -24,6 +29,18 @@ final class ProcessExits {
         return remaining;
       }
       Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Returns whether the exit of {@code process} has begun, but not ended. */
+  static boolean isExiting(ProcessHandle process) {
+    try {
+      String stat = Files.readString(Path.of("/proc", Long.toString(process.pid()), "stat"));
+      String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+      return (Long.parseLong(fields[FLAGS_INDEX]) & EXITING_FLAG) != 0 && !isZombie(process);
+    } catch (IOException e) {
+      // The process was reaped, or this is not Linux.
+      return false;
     }
   }
 

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -34,7 +35,7 @@ final class StopSignal {
   /**
    * The JDK exports its only signal API, but a direct use gives a warning that nothing suppresses.
    */
-  static void installHandler(WorkerServer server, boolean isEphemeral) {
+  static void installHandler(CompletableFuture<WorkerServer> server, boolean isEphemeral) {
     Consumer<Object> handler = _ -> System.exit(stopWorker(server, isEphemeral));
     try {
       Class<?> signalType = Class.forName("sun.misc.Signal");
@@ -55,14 +56,14 @@ final class StopSignal {
     }
   }
 
-  private static int stopWorker(WorkerServer server, boolean isEphemeral) {
+  private static int stopWorker(CompletableFuture<WorkerServer> server, boolean isEphemeral) {
     long startNanos = System.nanoTime();
     if (isEphemeral) {
       LOG.info("Received a preemption notice; handing over work and blocks");
     }
     boolean isPermitted =
         server
-            .requestStop()
+            .thenCompose(WorkerServer::requestStop)
             .thenApply(_ -> true)
             .completeOnTimeout(false, getTimeout(isEphemeral).toMillis(), TimeUnit.MILLISECONDS)
             .join();

@@ -9,6 +9,7 @@ import io.stagger.client.model.JobStatus;
 import io.stagger.files.FileOperations;
 import io.stagger.formats.output.ExportOptions;
 import io.stagger.generator.graph.GraphShape;
+import io.stagger.storage.disk.FileDisk;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp {
   /** Starts the names of the private cluster's threads. */
   public static final String THREAD_PREFIX = "warm-up-";
+
+  /** What one warm-up may write. It exceeds the input parts that all nodes write at one time. */
+  private static final long MIN_FREE_BYTES = 1_000_000_000;
 
   private static final int NIGHT_COUNT = 3;
   private static final List<SyntheticJob> WORKER_JOBS =
@@ -61,12 +66,21 @@ public final class WarmUp {
   private static final Duration DRAIN_DELAY = Duration.ofSeconds(3);
 
   private final Path directory;
+
+  private final ToLongFunction<Path> freeBytes;
+
   private volatile boolean cancelled;
   private int completedJobCount;
 
   /** The {@code directory} is deleted before and after use. */
   public WarmUp(Path directory) {
+    this(directory, FileDisk::measureFreeBytes);
+  }
+
+  /** {@code freeBytes} gives the space beyond the reserve on the file system of a directory. */
+  WarmUp(Path directory, ToLongFunction<Path> freeBytes) {
     this.directory = directory;
+    this.freeBytes = freeBytes;
   }
 
   /** Starts a worker's warm-up in the background. The worker must {@link #cancel} it. */
@@ -87,6 +101,11 @@ public final class WarmUp {
   public void startOnCoordinator(Supplier<StaggerClient> clients) {
     startAfterDelay(() -> cancelOnRealJob(clients));
     startAfterDelay(() -> runNights(COORDINATOR_JOBS, NIGHT_COUNT));
+  }
+
+  /** Deletes the files of a warm-up that was killed, for a node that runs none. */
+  public void deleteFiles() throws IOException {
+    FileOperations.deleteTree(directory);
   }
 
   /** Ends the warm-up for good, at its next progress report. */
@@ -151,7 +170,12 @@ public final class WarmUp {
         for (int part = 0;
             index < jobs.size() && part < SyntheticJob.PART_COUNT && !cancelled;
             part++) {
-          job.writeInputPart(input, part);
+          if (hasDiskSpace()) {
+            job.writeInputPart(input, part);
+          } else {
+            LOG.info("The warm-up ends, since the disk of {} is nearly full", directory);
+            cancel();
+          }
         }
         if (!cancelled) {
           runJob(client, job, input);
@@ -161,6 +185,11 @@ public final class WarmUp {
         Thread.sleep(DRAIN_DELAY);
       }
     }
+  }
+
+  /** The private cluster's workers keep out of the disk's reserve by themselves. */
+  private boolean hasDiskSpace() {
+    return freeBytes.applyAsLong(directory) >= MIN_FREE_BYTES;
   }
 
   private void runJob(StaggerClient client, SyntheticJob job, Path input) {

@@ -66,6 +66,31 @@ class NodeRestartTest {
     startAndWaitForProbe(cluster.getNode("worker-0", Node.Role.WORKER, 0));
   }
 
+  @Test
+  @ClearSystemProperty(key = "stagger.workerAotOption")
+  void aWorkerStartsAfterOnlyItsVectorJarWasDeleted() throws Exception {
+    Path options = directory.resolve("worker.options");
+    Files.writeString(options, "-Xbootclasspath/a:" + directory.resolve("vector.jar"));
+    System.setProperty("stagger.workerAotOption", "@" + options);
+    Node worker = cluster.getNode("worker-0", Node.Role.WORKER, 0);
+
+    assertThat(
+            NodeCommandLine.createProcessBuilder(
+                    worker, cluster.readSettings(), /* attached= */ false)
+                .command())
+        .contains("--add-modules=jdk.incubator.vector");
+  }
+
+  @Test
+  void aWorkerWithoutAWarmUpDeletesTheFilesOfAnInterruptedOne() throws Exception {
+    Node worker = cluster.getNode("worker-0", Node.Role.WORKER, 0);
+    Files.createDirectories(worker.getWarmUpDirectory().resolve("input-0"));
+
+    startAndWaitForProbe(worker);
+
+    await().atMost(Duration.ofSeconds(30)).until(() -> !Files.exists(worker.getWarmUpDirectory()));
+  }
+
   private void startAndWaitForProbe(Node node) throws IOException {
     new NodeLauncher(cluster, /* attached= */ false).startNodes(List.of(node));
     await()

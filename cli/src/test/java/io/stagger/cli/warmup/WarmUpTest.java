@@ -49,6 +49,15 @@ class WarmUpTest {
   }
 
   @Test
+  void endsBeforeItsInputEntersTheDiskReserve() {
+    Path directory = parent.resolve("warm-up");
+    var warmUp =
+        new WarmUp(directory, _ -> Files.exists(directory.resolve("input-1")) ? 0 : 1L << 40);
+    assertThat(warmUp.runNights(JOBS, 2)).isEqualTo(1);
+    assertThat(directory).doesNotExist();
+  }
+
+  @Test
   void survivesAFailedJob() {
     Path directory = parent.resolve("warm-up");
     List<SyntheticJob> tooManyClusters = List.of(new SyntheticJob.KMeans(100, 8, 1000));
