@@ -103,19 +103,14 @@ class RecomputeToleranceScenarioTest extends RecomputeScenario {
     assertJobCompletes(submitJob(spec));
   }
 
-  /** Follows the advice of the errors until a run on all workers completes. */
+  /** Follows the advice of one error, with which a run on all workers must complete. */
   private JobSpec.Builder setMinimumTolerance(JobSpec.Builder spec) {
-    spec.putParameters("tolerance", "1e-13");
-    while (true) {
-      JobView job = awaitEnd(submitJob(spec.clone()));
-      if (job.getState() == JobState.JOB_STATE_COMPLETE) {
-        return spec;
-      }
-      Matcher advice =
-          Pattern.compile("can certify only (\\S+)").matcher(job.getFailure().getMessage());
-      assertThat(advice.find()).as("%s", job.getFailure()).isTrue();
-      spec.putParameters("tolerance", advice.group(1));
-    }
+    JobView job = awaitEnd(submitJob(spec.putParameters("tolerance", "1e-13").clone()));
+    Matcher advice =
+        Pattern.compile("can certify only (\\S+)").matcher(job.getFailure().getMessage());
+    assertThat(advice.find()).as("%s", job.getFailure()).isTrue();
+    assertJobCompletes(submitJob(spec.putParameters("tolerance", advice.group(1)).clone()));
+    return spec;
   }
 
   private void assertJobCompletes(String jobId) {

@@ -22,6 +22,7 @@ import io.stagger.worker.stage.StageContext;
 import io.stagger.worker.stage.StageControl;
 import java.util.OptionalDouble;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -163,7 +164,7 @@ final class EpochRoot {
       case RESIDUAL -> {
         if (checkCoverage(target, report, grid.getUnitCount())) {
           computeCertificate(
-              requireNonNull(totals),
+              () -> job.computeCertificate(requireNonNull(totals)),
               certificate ->
                   onCertificate(target, report, checkCertificate(target.epoch, certificate)));
         }
@@ -178,7 +179,7 @@ final class EpochRoot {
         double taskResidual = Math.abs(sum.residual());
         double residual = taskResidual * Convergence.computeResidualFactor(planner.getProgress());
         computeCertificate(
-            new UnitTotals(residual, sum.aggregates(), sum.depth()),
+            () -> job.estimateCertificate(new UnitTotals(residual, sum.aggregates(), sum.depth())),
             estimate -> {
               target.taskEstimate = OptionalDouble.of(estimate.errorBound());
               target.taskResidual = taskResidual;
@@ -208,12 +209,8 @@ final class EpochRoot {
     return false;
   }
 
-  private void computeCertificate(UnitTotals totals, Consumer<Certificate> onResult) {
-    executor.submitTask(
-        TaskExecutor.Priority.URGENT,
-        "reduce root",
-        () -> job.computeCertificate(totals),
-        onResult);
+  private void computeCertificate(Supplier<Certificate> task, Consumer<Certificate> onResult) {
+    executor.submitTask(TaskExecutor.Priority.URGENT, "reduce root", task::get, onResult);
   }
 
   /**

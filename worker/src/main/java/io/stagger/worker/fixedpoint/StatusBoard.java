@@ -51,7 +51,7 @@ final class StatusBoard {
       Certificate estimate =
           global == null || !Double.isFinite(residual)
               ? new Certificate(Double.POSITIVE_INFINITY, 1)
-              : job.computeCertificate(
+              : job.estimateCertificate(
                   new UnitTotals(residual, global.aggregates(), global.depth()));
       UnitTotals partial = global == null ? reduceInitialUnits(job) : null;
       UnitTotals usable = global != null && keepsScale(job, global) ? global : null;
@@ -66,8 +66,8 @@ final class StatusBoard {
       if (referenceTotals == null) {
         return true;
       }
-      double referenceScale = job.computeCertificate(referenceTotals).resultScale();
-      double ratio = job.computeCertificate(totals).resultScale() / referenceScale;
+      double referenceScale = job.estimateCertificate(referenceTotals).resultScale();
+      double ratio = job.estimateCertificate(totals).resultScale() / referenceScale;
       return !Double.isFinite(referenceScale)
           || referenceScale == 0
           || (ratio <= MAX_SCALE_DRIFT && ratio >= 1 / MAX_SCALE_DRIFT);
@@ -76,7 +76,7 @@ final class StatusBoard {
     /** Returns null if there are none, or if their values cannot be scaled to a result. */
     private @Nullable UnitTotals reduceInitialUnits(UnitJob job) {
       UnitTotals totals = reduceIfComplete(job, initialUnits);
-      return totals != null && Double.isFinite(job.computeCertificate(totals).resultScale())
+      return totals != null && Double.isFinite(job.estimateCertificate(totals).resultScale())
           ? totals
           : null;
     }

@@ -2,7 +2,9 @@ package io.stagger.worker.fixedpoint.unit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stagger.api.ErrorCode;
 import io.stagger.api.JobParameters;
+import io.stagger.api.StaggerException;
 import io.stagger.api.fixedpoint.Certificate;
 import io.stagger.api.fixedpoint.FixedPointAlgorithm;
 import io.stagger.api.fixedpoint.FixedPointJob;
@@ -124,9 +126,9 @@ public final class UnitJob {
    * aggregates}, as they do at a high damping. It assumes that the scaled values sum to 1.
    */
   boolean amplifiesCompactError(double[] aggregates) {
-    Certificate converged = computeCertificate(new UnitTotals(0, aggregates, 0));
+    Certificate converged = estimateCertificate(new UnitTotals(0, aggregates, 0));
     double residual = FloatFormat.MEAN_COMPACT_ERROR / converged.resultScale();
-    return computeCertificate(new UnitTotals(residual, aggregates, 0)).errorBound()
+    return estimateCertificate(new UnitTotals(residual, aggregates, 0)).errorBound()
         > MAX_COMPACT_SHARE * job.getTolerance();
   }
 
@@ -214,6 +216,21 @@ public final class UnitJob {
         left.residual() + right.residual(),
         job.reduceLocal(left.aggregates(), right.aggregates()),
         Math.max(left.depth(), right.depth()) + 1);
+  }
+
+  /**
+   * Like {@link #computeCertificate}, for totals that are not exact and understate their depth. If
+   * the job rejects them, the bound 0 starts an exact round, whose error has the true numbers.
+   */
+  public Certificate estimateCertificate(UnitTotals totals) {
+    try {
+      return computeCertificate(totals);
+    } catch (StaggerException e) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      return new Certificate(0, 1);
+    }
   }
 
   /** Returns the job's bound for the totals of all units. */
