@@ -36,7 +36,18 @@ record PipelineOptions(
   private static final int DEFAULT_REMOTE_TARGET_WORK = 8;
   private static final int MAX_REMOTE_TARGET_WORK = 100;
   private static final int MAX_REQUESTED_UNIT_COUNT = 1 << 20;
-  private static final int UNITS_PER_WORKER = 16;
+  private static final int MIN_UNITS_PER_WORKER = 8;
+  private static final int MAX_UNITS_PER_WORKER = 16;
+
+  /** The fixed costs of smaller units exceed the gain of finer moves. */
+  private static final long PREFERRED_UNIT_WORK = 1 << 20;
+
+  /**
+   * A worker with less memory for each unit of that work gets smaller units. So only a share that
+   * takes a small part of the memory has fewer units, and their size cannot matter after a loss.
+   */
+  private static final long MIN_MEMORY_BYTES_PER_UNIT_WORK = 2048;
+
   private static final int MIN_UNITS_PER_THREAD = 4;
   private static final long MIN_UNIT_WORK = 1 << 13;
   private static final long MAX_MEAN_UNIT_EDGE_COUNT = 1 << 23;
@@ -86,10 +97,18 @@ record PipelineOptions(
       return Math.toIntExact(Math.max(requestedUnitCount, minCount));
     }
     int threadCount = settings.threadCount();
+    long unitWork =
+        Math.clamp(
+            settings.workerMemoryBytes() / MIN_MEMORY_BYTES_PER_UNIT_WORK, 1, PREFERRED_UNIT_WORK);
+    int countPerWorker =
+        Math.clamp(
+            totalWork / settings.workerCount() / unitWork,
+            MIN_UNITS_PER_WORKER,
+            MAX_UNITS_PER_WORKER);
     long countPerThread =
         Math.max(
             MIN_UNITS_PER_THREAD,
-            Math.ceilDiv(UNITS_PER_WORKER * settings.workerCount(), threadCount));
+            Math.ceilDiv(countPerWorker * settings.workerCount(), threadCount));
     long count = Math.min(countPerThread * threadCount, Math.ceilDiv(totalWork, MIN_UNIT_WORK));
     minCount = Math.max(minCount, Math.ceilDiv(edgeCount, MAX_MEAN_UNIT_EDGE_COUNT));
     return roundTaskCount(count, minCount);
