@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A worker that answers, but late, costs little more than its loss. Times are simulated. */
@@ -60,6 +61,10 @@ class DegradedWorkerScenarioTest extends ShortageScenario {
   void aJobTakesLittleLongerThanWithoutTheWorker(
       @CartesianTest.Enum Job job, @CartesianTest.Enum Fault fault) {
     startClusterFor(job, WORKER_COUNT, WORKER_COUNT);
+    assertTakesLittleLongerThanWithoutTheWorker(job, fault);
+  }
+
+  private void assertTakesLittleLongerThanWithoutTheWorker(Job job, Fault fault) {
     startFault(fault, getWorker(VICTIM));
     Duration degradedTime = runJob(job);
     endFaults();
@@ -68,6 +73,17 @@ class DegradedWorkerScenarioTest extends ShortageScenario {
 
     assertThat(degradedTime).isLessThan(runJob(job).multipliedBy(3).dividedBy(2));
     assertThat(everExcluded).isSubsetOf("worker-" + VICTIM);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the second pause excludes a worker",
+      withExceptions = AssertionError.class)
+  void repeatedPausesAddLessThanHalfToAJobOfAFewSeconds() {
+    startClusterFor(Job.KMEANS, WORKER_COUNT, WORKER_COUNT);
+    cluster.listWorkers().forEach(worker -> worker.setComputeSlowdown(10));
+
+    assertTakesLittleLongerThanWithoutTheWorker(Job.KMEANS, Fault.REPEATED_PAUSES);
   }
 
   @ParameterizedTest
