@@ -65,11 +65,12 @@ The second and third rows did not count a second attempt as a failure.
 
 ## Open
 
+`FaultCostTest`, `FixedRoundsLossScenarioTest` and `GraphImportFaultScenarioTest` show these. The simulator has no shared cores, so frequent joins have no test. A worker that it slowed 30 times halfway through a small import added only 0.4%, so that tail has none either.
+
 - **The next loss still restarts an exchange of totals.** Values now survive that, but no task runs while every takeover takes longer than the interval between losses. The final certificate needs one complete exchange in any design.
   Tasks on the old inbound sums would stall at the error of the lost units.
 - A loss during the final snapshot repeats it. The lost worker's blocks are usually among the missing ones.
 - With `--sync barrier`, a vacancy after a notice still starts a recovery.
 - A loss ends the attempt of `--rounds`. Continuing needs all units at one round, and so another copy of the values on both holders, which admission does not count.
-- A new attempt ignores a checkpoint with one unreadable block. Only a worker knows whether the job has a tolerance.
 - Replacements for the workers that an import has lost get no slot. On `page`, one would copy 3 GB during an iteration of a minute, to add 0.4% of the capacity.
 - With a join every second, `repair_starvation.py` passed with almost no margin. Its job of 20 s spent 4 s outside its stages, and 11 s in an iteration beside starting JVMs.

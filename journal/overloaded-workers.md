@@ -54,7 +54,7 @@ The first `peer` run of 9d369297 in each series took over 17 s, and is omitted.
 
 - **`box` loses in the import,** 0.95 against 0.76 s. Both iterate for 1.48 s.
 - **Eight units a worker instead of 16** iterated for 1.09 against 1.47 s on one cluster, and for 1.19-1.43 against 1.47-1.83 s on another. A new cluster took 2.69 s in all, against 2.56 s for 9d369297.
-  It was not kept, because its effect on memory after a loss is untested: seed 2 of `LeastMemoryTest` then failed with and without it. The rule was one unit for 2^20 work, from 8 to 16.
+  It was [kept only later](early-job-slowdown.md#eight-units-for-a-small-share), because its effect on memory after a loss was untested: seed 2 of `LeastMemoryTest` then failed with and without it. The rule was one unit for 2^20 work, from 8 to 16.
 - **`peer` submits its job 0.24 s later,** because of the warm-up, which then saves 0.29 s. Six compiler threads, all of them from the start, and 64 units a worker were no faster.
 
 ## `HandoverTest` in three groups
