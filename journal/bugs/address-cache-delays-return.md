@@ -5,6 +5,6 @@
 - **Cause:** The JVM caches an address for 30 s.
 - **Fix:** `bin/lib/jvm.options` sets 2 s.
 - **Cost:** More lookups while connections fail. Established connections need none.
-- **Test:** `AddressCacheTest`. The tester's run was not repeated.
+- **Test:** `AddressCacheTest` failed before. The tester's run was not repeated.
 
 A failed lookup is still cached for 10 s. The JDK's `java.security` sets that, and overrides the system property.
