@@ -23,5 +23,6 @@ A first test compared all bytes read with the file's size. It failed with the fi
 - A dictionary, and the data of string views, have random accesses. Each reading thread holds them whole.
 - A window has at least 256 KiB, so a default batch of hundreds of scalar columns is still in memory at once.
 - A stream has no footer, so each split reads the headers of the earlier batches: 4,916 requests and 1,516 MiB for 195 MiB on S3 at a15f75d7.
+  The splits of one worker now share the ends of the batches, by the object's entity tag, so each worker scans a stream once (`ArrowStreamTest`). That scan is still sequential, and the cache has 16,384 batches.
   Searching for the first batch when a reader opens doubled that, since the import also opens each split to ask for its row count. It was undone for streams.
   Giving a whole stream to its first split would end the scans, but one partition would then have to hold a stream of any size.
