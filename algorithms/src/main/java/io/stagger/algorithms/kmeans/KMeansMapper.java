@@ -2,6 +2,7 @@ package io.stagger.algorithms.kmeans;
 
 import static io.stagger.algorithms.kmeans.ClusterSumUpdater.NO_LABEL;
 
+import io.stagger.algorithms.kmeans.centroids.Metric;
 import io.stagger.algorithms.kmeans.centroids.PointRows;
 import io.stagger.algorithms.kmeans.encoding.PackedInts;
 import io.stagger.algorithms.kmeans.search.PartitionSearch;
@@ -58,7 +59,8 @@ final class KMeansMapper implements PartitionMapper<KMeansModel> {
             ? null
             : context.sample.selectRows(partition.firstRow(), partition.rowCount());
     sampledPoints = sample == null ? points : points.selectRows(sample.rows());
-    context.budget.reserveState(this, STATE_BYTES_PER_ROW * partition.rowCount());
+    long normBytes = context.settings.metric() == Metric.COSINE ? Double.BYTES : 0;
+    context.budget.reserveState(this, (STATE_BYTES_PER_ROW + normBytes) * partition.rowCount());
     combinedLabels = new int[partition.rowCount()];
     Arrays.fill(combinedLabels, NO_LABEL);
     combinedInertia = new long[context.inertiaFormat.getRowLength()];

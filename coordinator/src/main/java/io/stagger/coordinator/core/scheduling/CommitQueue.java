@@ -16,6 +16,7 @@ import io.stagger.transport.proto.CopyResult;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.Failure;
 import io.stagger.transport.proto.FailureKind;
+import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.LeaderMessage;
 import io.stagger.transport.proto.LeaderReply;
 import io.stagger.transport.proto.ResourceEstimate;
@@ -235,13 +236,13 @@ public final class CommitQueue {
         admission.findShortage(
             isFirstListing ? estimate : estimate.toBuilder().clearDiskBytes().build(),
             stage.listLiveWorkers());
-    // A worker that takes over points maps their blocks, and needs no memory for them.
-    if (shortage == null
-        && !isListing
-        && stage.job().getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH) {
+    if (shortage == null && !isListing) {
+      JobSpec spec = stage.job().getSpec();
+      // A worker that takes over points maps their blocks, but needs the memory for their state.
       shortage =
-          admission.findGraphShortage(
-              stage.job().getSpec(), request.getManifest(), stage.listLiveWorkers());
+          spec.getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH
+              ? admission.findGraphShortage(spec, request.getManifest(), stage.listLiveWorkers())
+              : admission.findRecoveryShortage(estimate, stage.listLiveWorkers());
     }
     return !refuseIfShort(stage, shortage)
         && monitor.proceedUnlessBlocked(
