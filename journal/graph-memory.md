@@ -50,7 +50,7 @@ ids of 120 bytes, random targets with `--rounds`, a damping of 0.98, and `wcc` o
 
 ## Limits
 
-- A graph of an earlier release has no counts for each unit, so its heap is taken to follow the block lengths.
+- A graph of an earlier release has only the vertex count of each unit, so its far rows are taken to follow the block lengths.
 - The far rows of a unit are the import's estimate, scaled to the counted total.
 - A jar's program may keep any amount. One that is no `LargeGraphJob` also gets each partition on the heap while it opens.
 - Units move only within a group, so a takeover can exceed a worker although the cluster has room. The next attempt then spreads the units.

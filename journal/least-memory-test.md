@@ -11,6 +11,11 @@ Admission is only tested at its edge, on real processes: the simulator has no he
 Seeds 0 to 11 ran on four cores of a loaded machine. No accepted job ran out of memory or gave a wrong answer in the last run of each.
 
 - Before the graph's admission counted each worker's share, a `wcc` job ran out of memory after the kill.
-- Seeds 4, 8 and 11 fail, because [a hub's import](bugs/import-hub-beside-other-tasks.md) is refused after an `OutOfMemoryError` instead of with its counts.
+- Seeds 4, 8 and 11 failed, because [a hub's import](bugs/hub-refused-without-counts.md) was refused after an `OutOfMemoryError` instead of with its counts.
 - I first allowed small workers the documented excess of 55 MiB. They used 35 to 101 MiB more than their option, the most with 8 threads, so the test allows 128 below 560 MiB.
   Their heap may take all but 48 MiB, which the JVM's own memory exceeds. At the default scale every seed has such workers; `-Dmemory.scale` for larger ones has not been run.
+
+## Later seeds
+
+Of seeds 100 to 113, four failed at ced74f7a. Seeds 100, 104 and 110 pass since [the smallest workers count their idle heap](worker-memory.md#the-smallest-workers) and hubs are counted first, as do 4, 8 and 11. Seed 109 showed that [points had no room for a loss](bugs/points-leave-no-room-for-a-loss.md).
+Of seeds 200 to 204 at 7e7a65c3, 202 failed with a hub on `96m`.

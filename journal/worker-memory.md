@@ -93,3 +93,41 @@ The second row first became worse, at 849 MiB: live data alone was 94% of the li
 - The guard reacts, so it is no hard limit. It cannot free live data, and leaves a tenth of the memory for what is allocated during a check and a collection.
 - Workers below 560 MiB keep their whole heap limit, since their jobs need it. In single runs of both jobs, workers of 400 MiB reached 385 and 412 MiB, and one of 200 MiB reached 255.
 - `--local` still uses the parallel collector. G1 was not measured there.
+
+## Workers of up to 1.5 GiB
+
+Jobs at the limit of admission exceeded `--worker-memory` by up to 16% on `600m`. Native memory tracking and `smaps` showed what was beside a full heap of 483 MiB, with G1 and four threads:
+about 210 MiB, against the 117 that the launcher left. Metaspace had 32 MiB, code 24, G1's tables and mark stack 51 committed, and direct buffers with the centroids' native digits 53. The rest was free space in malloc's arenas, which have huge pages.
+The earlier suspect, the network's buffers, was a small part.
+
+Two workers on four cores of a loaded machine, one run each. Peaks are anonymous MiB.
+
+| Step, for k = 9,500 or 9,700 x 768 on `600m` with 4 threads | Peak |
+|---|--:|
+| Before | 697; 654 with one malloc arena and the new guard |
+| G1 with one arena, no huge pages and a small Netty pool | 633 |
+| The serial collector with one arena | 630 |
+| Also a guard that checks sooner the less room is left, down to 5 ms, and keeps 2% of free heap instead of 10% | 579 |
+
+Only `-Xmx` is a hard limit, and it cannot be lower: a graph at the limit has over 90% of the job memory live. But a pausing collector stops all allocation when the guard asks, so the excess is what one check interval allocates.
+G1's concurrent cycle does not stop it. Workers with several threads therefore use G1 only from 1.5 GiB. That also ends the waste of its regions below that size.
+
+| Job | Worker | Before | After |
+|---|---|---|---|
+| PageRank, 15.7 million vertices of 2 edges, 7 threads | `600m` | Refused; 11.2 million reached 626 | 576 |
+| k = 18,000 x 768, 245,000 points | `1024m` | 1,119 to 1,143 with one thread, 1,042 with two | 1,018 with one |
+| k = 27,500 x 768, 4 threads, G1 | `1536m` | Not run | 1,420 |
+| k = 5,700 x 768 with 4 threads; PageRank with 8 | `384m` | Not run | 393; 392 |
+
+The cost is in pauses, which one thread now does. In the first table they rose from 1.5 s with G1 to 3.3 s of a worker's 25 CPU s. In a PageRank with a kill they rose from 1.4 to 2.0 s, while the CPU time fell from 25.5 to 22.7 s.
+The wall time on free cores was not measured. One-thread workers below 2 GiB have half their earlier young generation, since the old one was smaller than the job memory.
+
+### The smallest workers
+
+Four of 14 new seeds of `LeastMemoryTest` ran out of memory, all on workers of 96 to 120 MiB. An idle worker has 13 to 15 MiB of live heap, more than the fifth that jobs left. Below 175 MiB, jobs now get nine tenths of the heap beyond 14 MiB.
+A larger `-Xmx` would have refused nothing, but raised the excess over the option. Eight threads also filled such a heap with their parse buffers, so a worker has at most one thread for 12 MiB of job memory.
+
+### Still open
+
+- Below about 450 MiB, the JVM's 90 to 130 MiB and a job's live data can exceed the option. Reserving that much would leave a worker of 128 MiB nothing. `NodeCommandLineTest.aSmallWorkerHasRoomForTheJvmBesideItsJobs` checks only the sizes.
+- From 1.5 GiB, regions still cost up to 30% with 150 MiB a thread: 38.5 million vertices were refused on two workers with 8 threads. The serial collector would be slow for such workers, and the parallel one was not tried again.

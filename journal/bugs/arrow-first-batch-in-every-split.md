@@ -20,7 +20,8 @@ A first test compared all bytes read with the file's size. It failed with the fi
 
 ## What remains
 
-- A dictionary, and the data of string views, have random accesses. Each reading thread holds them whole.
+- A dictionary, and the data of string views, have random accesses. Each reading thread holds them whole (`ArrowFormatTest.aReaderHoldsOnlyAPartOfALargeDictionary`).
+  A window would restart the decompression at each step back. A mapped copy would bound the heap, but readers have no directory for one, and each split would write it again. Neither was built.
 - A window has at least 256 KiB, so a default batch of hundreds of scalar columns is still in memory at once.
 - A stream has no footer, so each split reads the headers of the earlier batches: 4,916 requests and 1,516 MiB for 195 MiB on S3 at a15f75d7.
   The splits of one worker now share the ends of the batches, by the object's entity tag, so each worker scans a stream once (`ArrowStreamTest`). That scan is still sequential, and the cache has 16,384 batches.

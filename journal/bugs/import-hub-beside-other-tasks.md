@@ -10,9 +10,4 @@
 Running alone passed the tester's graph, which had no other edges. With other edges the pieces filled their quarter of the memory, and a hub at 95% of the limit still failed on `200m`.
 With the pieces spilled it passes, as does 12.5 million of 12.8 million on `1g` with four threads (one run each).
 
-Two cases are still refused after an `OutOfMemoryError` instead of with their counts, both before acceptance:
-
-- On the smallest worker, `96m`, the heap's fixed part is too large for the limit of 629,000. A hub of 400,000 fails in some graphs (seeds 4 and 11 of `LeastMemoryTest`). Dense ids also make a hub's input too small to count as oversized.
-- A hub of up to twice the limit is loaded in order to count it (seed 8).
-
-An estimate of each task's memory would be more exact than its input's size, but each of about 15 phases would need its own.
+Some hubs were still [refused without their counts](hub-refused-without-counts.md).

@@ -12,6 +12,9 @@ The first version left the points all of the job memory beyond the model and the
 The second version peaked at 1,032 MiB in one run and at 1,143 in another. From reading, an import that starts to stream late has queued writes, for which the trimming did not wait, so mappers retained those blocks.
 It now waits for them too, until none has ended for 5 s (`WorkerMemoryTest.mapsWaitForTheQueuedWritesOfAStreamingImport`). That was not the cause of the excess: the next run reached 1,119 MiB.
 
-**Still open.** Such a worker exceeds its option by up to 12%, against 34% before. At a peak of 1,138 MiB the heap had its full 854 MiB, and native allocations had 186 MiB; trimming malloc's pool freed nothing.
+After that, such a worker exceeded its option by up to 12%, against 34% before. At a peak of 1,138 MiB the heap had its full 854 MiB, and native allocations had 186 MiB; trimming malloc's pool freed nothing.
 The peak comes with the reduce of the first rounds, so the direct buffers of the network are the suspect. That is not confirmed, and no quick test shows it.
 An independent tester (model) also saw up to 709 MiB on workers of `600m`, with 24.5 million points of 2 dimensions and `--distances`, against 747 MiB before.
+
+Native memory tracking then showed that the suspect was wrong: the JVM's own memory did not fit beside the heap, and the guard checked too rarely. See [the measurements](../worker-memory.md#workers-of-up-to-15-gib),
+`MemoryGuardTest.burstOfGarbageBetweenTwoChecksStaysWithinTheLimit` and `NodeCommandLineTest`. The tester's job now peaks at 1,018 MiB. The many points had [a cause of their own](caches-ignore-point-state.md).

@@ -7,5 +7,6 @@
 - **Cost:** Workers with little memory for each thread accept up to half fewer vertices.
 - **Test:** `IterationMemoryTest.largeArraysTakeWholeRegions` checks the formula only.
 
-Still open: a G1 heap is only 1.09 times the memory for jobs, and the scratch arrays of the threads are not counted. The tester's jobs at 89% after a loss and at 97% ran out of memory,
+Workers below 1.5 GiB [now use the serial collector](../worker-memory.md#workers-of-up-to-15-gib), and the reported size completes on them. Larger ones keep the waste
+(`IterationMemoryTest.regionsAddUnderATenthToTheUnitsOfAWorkerWithManyThreads`). A G1 heap is only 1.09 times the memory for jobs, and the scratch arrays of the threads are not counted. The tester's jobs at 89% after a loss and at 97% ran out of memory,
 and the rounding adds only a few percent to some of them. They were not run again. Units cut just below a multiple of a region would remove the waste, and were not tried.

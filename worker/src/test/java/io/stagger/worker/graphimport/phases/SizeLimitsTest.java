@@ -11,6 +11,7 @@ import io.stagger.api.result.ResultValues;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SizeLimitsTest {
   @Test
@@ -33,5 +34,14 @@ class SizeLimitsTest {
   void advisesNoMoreMemoryForAnOutDegreeAboveTheIntegerRange() {
     assertThat(new SizeLimits(6400, 832).createDegreeFailure("7", 3_000_000_000L, false))
         .hasMessageContainingAll("vertex 7 has 3000000000 out-edges", "is 100;", "more than 104");
+  }
+
+  /**
+   * Seed 202 of LeastMemoryTest has a weighted hub of this degree, which exhausts such a worker.
+   */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void theLimitOfTheSmallestWorkerExcludesAHubThatExhaustsIt() {
+    assertThat(new SizeLimits(30 << 20, 1 << 30).getMaxOutDegree()).isLessThan(400_000);
   }
 }
