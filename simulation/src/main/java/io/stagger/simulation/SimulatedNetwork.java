@@ -33,6 +33,7 @@ public final class SimulatedNetwork {
   private final Map<String, SharedLink> uplinksByHost = new HashMap<>();
   private final Map<String, SharedLink> downlinksByHost = new HashMap<>();
   private final Map<Peer, Long> receivedByteCounts = new HashMap<>();
+  private final Map<Connection, Long> byteCountsByConnection = new HashMap<>();
   private long minDelayNanos = 50_000;
   private long maxDelayNanos = 500_000;
   private long sendNanosPerByte;
@@ -148,6 +149,12 @@ public final class SimulatedNetwork {
       return receivedByteCounts.getOrDefault(peer, 0L);
     }
 
+    /** Counts the bytes on each limited link that they pass, since other messages arrive whole. */
+    @Override
+    public long getReceivedByteCount(Peer sender, Service service) {
+      return byteCountsByConnection.getOrDefault(new Connection(sender, peer, service), 0L);
+    }
+
     @Override
     public void setReceiver(Service service, Receiver receiver) {
       receivers.put(service, receiver);
@@ -189,18 +196,24 @@ public final class SimulatedNetwork {
       SharedLink downlink = isLocal ? null : downlinksByHost.get(target.host());
       var connection = new Connection(peer, target, service);
       LongConsumer onReceived = count -> receivedByteCounts.merge(target, count, Long::sum);
+      LongConsumer onProgress =
+          count -> {
+            if (!isCut(peer.host(), target.host())) {
+              byteCountsByConnection.merge(connection, count, Long::sum);
+            }
+          };
       Runnable download =
           () -> {
             if (downlink == null) {
               onReceived.accept(byteCount);
               delivery.run();
             } else {
-              downlink.addTransfer(connection, byteCount, onReceived, delivery);
+              downlink.addTransfer(connection, byteCount, onReceived.andThen(onProgress), delivery);
             }
           };
       return uplink == null
           ? download
-          : () -> uplink.addTransfer(connection, byteCount, _ -> {}, download);
+          : () -> uplink.addTransfer(connection, byteCount, onProgress, download);
     }
 
     @Override

@@ -18,6 +18,11 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public long getReceivedByteCount(Peer sender, Service service) {
+    return network.getReceivedByteCount(sender, service);
+  }
+
+  @Override
   public Peer getLocalPeer() {
     return network.getLocalPeer();
   }

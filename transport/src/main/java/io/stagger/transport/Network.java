@@ -39,6 +39,9 @@ public interface Network {
   /** Returns the bytes that have arrived so far, including those of incomplete messages. */
   long getReceivedByteCount();
 
+  /** Like {@link #getReceivedByteCount()}, for one connection. A new one may restart at 0. */
+  long getReceivedByteCount(Peer sender, Service service);
+
   void setReceiver(Service service, Receiver receiver);
 
   /**

@@ -176,7 +176,9 @@ abstract class HedgedOperation<R> implements Cancellable, Transfer.Listener<R> {
       }
       boolean isSilent = transfer.isPeerSilent();
       int timeoutTicks = isSilent ? SILENCE_TIMEOUT_TICKS : STALL_TIMEOUT_TICKS;
-      if (++transfer.idleTicks > timeoutTicks) {
+      transfer.idleTicks++;
+      transfer.stalledTicks = transfer.pollQueueProgress() ? 0 : transfer.stalledTicks + 1;
+      if (transfer.stalledTicks > timeoutTicks) {
         timeoutCount++;
         handleFailure(transfer, "no progress for " + timeoutTicks / Ticker.TICKS_PER_SECOND + " s");
         continue;

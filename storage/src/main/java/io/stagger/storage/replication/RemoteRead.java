@@ -4,6 +4,7 @@ import io.stagger.storage.BlockClient;
 import io.stagger.storage.local.BlockFormat;
 import io.stagger.storage.proto.StorageMessage;
 import io.stagger.storage.proto.StorageMessage.Kind;
+import io.stagger.transport.Service;
 import io.stagger.transport.proto.BlockRef;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.TaskPool;
@@ -16,11 +17,18 @@ import org.jspecify.annotations.Nullable;
  * The first chunk gives the length and the checksum.
  */
 final class RemoteRead<R> extends RemoteTransfer<R> {
+  /** More than the pings and probes of one timeout. */
+  private static final int MIN_PROGRESS_BYTES = 4 << 10;
+
   private final TaskPool ioPool;
   private final BlockRef expected;
   private final Function<BlockRef, BlockSink<R>> sinkFactory;
   private final ChunkRequester requester;
   private @Nullable Download<R> download;
+  private long connectionByteCount;
+
+  /** Whether the latest message is a probe reply that has overtaken the requested chunks. */
+  private boolean isOvertaken;
 
   RemoteRead(
       ClientEndpoint endpoint,
@@ -50,8 +58,22 @@ final class RemoteRead<R> extends RemoteTransfer<R> {
     }
   }
 
+  /**
+   * A chunk on a slow link takes longer than any timeout, and a repetition would queue behind it.
+   */
+  @Override
+  boolean pollQueueProgress() {
+    long byteCount = channel.network().getReceivedByteCount(channel.peer(), Service.STORAGE);
+    if (isOvertaken || Math.abs(byteCount - connectionByteCount) < MIN_PROGRESS_BYTES) {
+      return false;
+    }
+    connectionByteCount = byteCount;
+    return true;
+  }
+
   @Override
   void handleMessage(StorageMessage message, ByteBuffer payload) {
+    isOvertaken = message.getKind() == Kind.PROBE_REPLY && requester.followsAllRequests(message);
     if (message.getKind() == Kind.CHUNK) {
       handleChunk(message, payload);
     } else if (message.getKind() == Kind.PROBE_REPLY) {

@@ -25,6 +25,9 @@ abstract class Transfer<R> {
   /** Ticks since {@link #progressBytes} last grew. */
   int idleTicks;
 
+  /** Those of the idle ticks since {@link #pollQueueProgress} last returned true. */
+  int stalledTicks;
+
   /** Whether another transfer should replace it. It may still succeed. */
   boolean late;
 
@@ -49,6 +52,11 @@ abstract class Transfer<R> {
 
   /** Returns whether the content of a successful transfer was sent over the network. */
   boolean hasCrossedNetwork() {
+    return false;
+  }
+
+  /** Returns whether the connection in which a chunk is queued has advanced since the last call. */
+  boolean pollQueueProgress() {
     return false;
   }
 
@@ -86,6 +94,7 @@ abstract class Transfer<R> {
     if (bytes > progressBytes) {
       progressBytes = bytes;
       idleTicks = 0;
+      stalledTicks = 0;
     }
   }
 }

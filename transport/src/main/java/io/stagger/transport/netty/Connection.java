@@ -131,6 +131,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   @SuppressWarnings("ByteBufferBackingArray") // FrameReader allocates an array for each header.
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
     inbox.recordRead(input.readableBytes());
+    Link link = this.link;
+    if (link != null) {
+      link.recordRead(input.readableBytes());
+    }
     while (reader.readFrame(input) instanceof FrameReader.Frame(var header, var payload)) {
       inbox.addEvent(
           header.remaining() + payload.remaining(),

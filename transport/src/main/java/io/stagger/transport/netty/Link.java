@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ final class Link {
   private final Set<Long> absentIncarnations = new LinkedHashSet<>();
 
   private final Set<Peer> unreportedExits = new LinkedHashSet<>();
+  private final AtomicLong receivedByteCount = new AtomicLong();
   private long queuedBytes;
   private long frameCount;
   private @Nullable Connection connection;
@@ -94,6 +96,15 @@ final class Link {
   /** Returns the number of calls of {@link #sendFrame}. Thread-safe. */
   synchronized long getFrameCount() {
     return frameCount;
+  }
+
+  /** Thread-safe. */
+  void recordRead(int byteCount) {
+    receivedByteCount.addAndGet(byteCount);
+  }
+
+  long getReceivedByteCount() {
+    return receivedByteCount.get();
   }
 
   boolean isConnectedTo(Peer peer) {

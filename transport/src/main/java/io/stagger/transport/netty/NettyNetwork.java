@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,6 +138,12 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public long getReceivedByteCount(Peer sender, Service service) {
+    Link link = findLink(sender, service);
+    return link == null ? 0 : link.getReceivedByteCount();
+  }
+
+  @Override
   public void setReceiver(Service service, Receiver receiver) {
     receivers.put(service, receiver);
   }
@@ -149,8 +156,7 @@ public final class NettyNetwork implements Network {
   @Override
   public void send(Peer target, Service service, byte[] header, ByteBuffer payload) {
     Network.checkMessageLength((long) header.length + payload.remaining());
-    Link link =
-        displacedLinks.isEmpty() ? null : displacedLinks.get(new PeerService(target, service));
+    Link link = findLink(target, service);
     if (link == null) {
       link = getLink(new Link.Key(target.host(), target.port(), service));
     }
@@ -193,6 +199,14 @@ public final class NettyNetwork implements Network {
 
   private void sendKeepAlive(Link.Key key) {
     send(new Peer(key.host(), key.port(), Peer.ANY_INCARNATION), key.service(), KEEP_ALIVE_HEADER);
+  }
+
+  private @Nullable Link findLink(Peer peer, Service service) {
+    Link displaced =
+        displacedLinks.isEmpty() ? null : displacedLinks.get(new PeerService(peer, service));
+    return displaced != null
+        ? displaced
+        : links.get(new Link.Key(peer.host(), peer.port(), service));
   }
 
   private Link getLink(Link.Key key) {

@@ -29,11 +29,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each block the copies of its {@link CopyGoals}, in the order of the {@link RepairQueue}. It
@@ -55,7 +57,9 @@ public final class RepairScheduler {
 
   private static final int MAX_SKIPPED_BLOCKS = 64;
 
-  private record Copy(WorkerInfo target, long startNanos) {}
+  /** {@code source} is the only live holder at the start, if there was only one. */
+  private record Copy(
+      WorkerInfo target, @Nullable WorkerInfo source, long startNanos, long requestNanos) {}
 
   private final Term term;
   private final BlockTable blocks;
@@ -65,6 +69,7 @@ public final class RepairScheduler {
   private final CopyGoals goals;
   private final RepairQueue queue = new RepairQueue();
   private final SequencedSet<BlockId> changedBlocks = new LinkedHashSet<>();
+  private final SourceWindows windows = new SourceWindows(changedBlocks::add);
   private final List<CopyPlanner.Copy> queuedMoves = new ArrayList<>();
   private final Map<BlockId, Copy> runningCopies = new LinkedHashMap<>();
 
@@ -169,7 +174,11 @@ public final class RepairScheduler {
     BlockId block = result.getBlock();
     Copy copy = runningCopies.get(block);
     if (copy != null && copy.target().getIncarnation() == sender.incarnation()) {
-      runningCopies.remove(block);
+      if (result.getSynced() && copy.source() != null && blocks.isReferenced(block)) {
+        windows.recordSuccess(
+            copy.source(), blocks.getLength(block), copy.startNanos(), term.getLoop().nanoTime());
+      }
+      removeCopy(block);
       if (!result.getSynced() && queue.findEntry(block) != null) {
         queue.deferEntry(queueBlock(block));
       }
@@ -206,6 +215,7 @@ public final class RepairScheduler {
     goals.updateGoals(changedBlocks::add);
     if (++tickCount % TICKS_PER_RETRY == 0) {
       queue.retryDeferredEntries(MAX_BLOCKS_PER_PASS);
+      windows.removeIdleWindows();
     }
     if (!hasDiskShortage) {
       queuedMoves.clear();
@@ -230,22 +240,51 @@ public final class RepairScheduler {
         _ -> releaseBlocks.run());
   }
 
-  /** Gives up the copies that take too long, or whose target is silent or draining. */
+  /** Gives up the copies whose target is slow, silent or draining. */
   private void abandonCopies() {
     if (runningCopies.isEmpty()) {
       return;
     }
     long nowNanos = term.getLoop().nanoTime();
     Set<WorkerInfo> targets = new HashSet<>(sessions.listResponsive());
-    List<BlockId> abandoned =
-        runningCopies.entrySet().stream()
-            .filter(copy ->
-                nowNanos - copy.getValue().startNanos() > COPY_TIMEOUT_NANOS
-                    || !targets.contains(copy.getValue().target()))
-            .map(Map.Entry::getKey)
-            .toList();
-    abandoned.forEach(runningCopies::remove);
-    changedBlocks.addAll(abandoned);
+    new LinkedHashMap<>(runningCopies)
+        .forEach((block, copy) -> {
+          boolean isOverdue = nowNanos - copy.requestNanos() > COPY_TIMEOUT_NANOS;
+          if (!targets.contains(copy.target()) || (isOverdue && !awaitsSource(block, copy))) {
+            removeCopy(block);
+            changedBlocks.add(block);
+          } else if (isOverdue) {
+            // The request or its result may be lost. The target joins a repetition to its running
+            // copy.
+            runningCopies.put(
+                block, new Copy(copy.target(), copy.source(), copy.startNanos(), nowNanos));
+            requestCopy(Peer.of(copy.target()), block);
+          }
+        });
+  }
+
+  /** Returns whether nothing shows that another target would get {@code block} sooner. */
+  private boolean awaitsSource(BlockId block, Copy copy) {
+    WorkerInfo source = copy.source();
+    WorkerRecord target =
+        term.getState().getWorkers().findIncarnation(copy.target().getIncarnation());
+    return source != null
+        && blocks.listLiveHolders(block).equals(List.of(source))
+        && !windows.hasFastCopySince(source, copy.requestNanos())
+        && target != null
+        && target.getExclusionReason().isEmpty();
+  }
+
+  private @Nullable WorkerInfo findOnlyHolder(BlockId block) {
+    List<WorkerInfo> holders = blocks.listLiveHolders(block);
+    return holders.size() == 1 ? holders.getFirst() : null;
+  }
+
+  private void removeCopy(BlockId block) {
+    WorkerInfo source = Objects.requireNonNull(runningCopies.remove(block)).source();
+    if (source != null) {
+      windows.releaseSlot(source);
+    }
   }
 
   private boolean isCopying(BlockId block) {
@@ -297,7 +336,7 @@ public final class RepairScheduler {
       RepairQueue.Entry entry = queue.findReadyEntry(lastSkipped);
       if (entry == null) {
         break;
-      } else if (!isRepairable(entry, targets)) {
+      } else if (awaitsWindow(entry.block) || !isRepairable(entry, targets)) {
         queue.deferEntry(entry);
       } else if (!tryStartCopy(entry, targets, freeSlots)) {
         lastSkipped = entry;
@@ -305,6 +344,11 @@ public final class RepairScheduler {
       }
     }
     queuedMoves.removeIf(move -> tryStartMove(move, freeSlots));
+  }
+
+  private boolean awaitsWindow(BlockId block) {
+    WorkerInfo source = findOnlyHolder(block);
+    return source != null && windows.enqueueIfFull(source, block);
   }
 
   /** Lists each target once for every further copy that it can take, in random order. */
@@ -417,7 +461,12 @@ public final class RepairScheduler {
   }
 
   private void startCopy(BlockId block, WorkerInfo target) {
-    runningCopies.put(block, new Copy(target, term.getLoop().nanoTime()));
+    long nowNanos = term.getLoop().nanoTime();
+    WorkerInfo source = findOnlyHolder(block);
+    if (source != null) {
+      windows.acquireSlot(source);
+    }
+    runningCopies.put(block, new Copy(target, source, nowNanos, nowNanos));
     requestCopy(Peer.of(target), block);
   }
 
