@@ -259,7 +259,8 @@ final class ExclusionPolicy {
       extended.addAll(workers);
       List<WorkerInfo> fewer =
           selected.stream().filter(worker -> !extended.contains(worker)).toList();
-      if (WorkerTable.countFailureDomains(fewer) < BlockClient.DURABLE_COPY_COUNT
+      List<WorkerInfo> usable = admission.getOutOfMemoryPolicy().omitUndersized(job, fewer);
+      if (WorkerTable.countFailureDomains(usable) < BlockClient.DURABLE_COPY_COUNT
           || (keepsHosts
               && LateWorkerPolicy.countHosts(fewer) < LateWorkerPolicy.countHosts(selected))
           || admission.findShortage(job.getReservation(), fewer) != null) {
