@@ -15,11 +15,13 @@ import io.stagger.formats.output.ExportOptions;
 import io.stagger.storage.BlockClient;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.BlockId;
+import io.stagger.transport.proto.InputHolders;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageKind;
 import io.stagger.transport.proto.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -112,6 +114,7 @@ final class ExclusionPolicy {
     selection.keepsHosts = isPresenceListing(job) || (job.getAccepted() && hasNeededAllHosts(job));
     selection.excludeSides(cuts.stream().filter(cut -> brokenLinks.hasBlocked(cut, job)).toList());
     deferredFailures.setUnreachableWorkers(job.getId(), selection.excluded);
+    selection.keepsInputHolders = true;
     if (!triesAllWorkers) {
       // Relays carry the messages across a cut, so the hosts of its sides stay for the whole
       // import.
@@ -176,6 +179,10 @@ final class ExclusionPolicy {
     /** The blocks that the job needs, by their live holders. */
     private final Map<List<WorkerInfo>, List<BlockId>> blocksByHolders = new LinkedHashMap<>();
 
+    /** The hosts that have the same input files, for the stages that still read those. */
+    private final List<InputHolders> inputHolders = new ArrayList<>();
+
+    private boolean keepsInputHolders;
     private boolean keepsHosts;
     private Set<WorkerInfo> excluded = Set.of();
     private List<WorkerInfo> selected;
@@ -192,6 +199,7 @@ final class ExclusionPolicy {
         if (!stage.isFinished()) {
           stage.listRequiredInputs().forEach(this::addHolders);
           addHolders(stage.getRecord().getCheckpoint());
+          inputHolders.addAll(stage.getRecord().getCheckpoint().getInputHoldersList());
         }
       }
       blocksByHolders.remove(List.of());
@@ -254,6 +262,14 @@ final class ExclusionPolicy {
           .sum();
     }
 
+    private long countHeldInputs(List<WorkerInfo> workers) {
+      Set<Integer> hostHashes = new HashSet<>();
+      workers.forEach(worker -> hostHashes.add(worker.getHost().hashCode()));
+      return inputHolders.stream()
+          .filter(holders -> !Collections.disjoint(hostHashes, holders.getHostHashesList()))
+          .count();
+    }
+
     Outcome tryExclude(List<WorkerInfo> workers) {
       Set<WorkerInfo> extended = new HashSet<>(excluded);
       extended.addAll(workers);
@@ -263,6 +279,7 @@ final class ExclusionPolicy {
       if (WorkerTable.countFailureDomains(usable) < BlockClient.DURABLE_COPY_COUNT
           || (keepsHosts
               && LateWorkerPolicy.countHosts(fewer) < LateWorkerPolicy.countHosts(selected))
+          || (keepsInputHolders && countHeldInputs(fewer) < countHeldInputs(selected))
           || admission.findShortage(job.getReservation(), fewer) != null) {
         return Outcome.NEEDED;
       }
