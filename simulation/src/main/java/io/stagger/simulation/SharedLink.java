@@ -48,6 +48,13 @@ final class SharedLink {
     }
   }
 
+  void discardTransfers(Object connection) {
+    Queue<Transfer> transfers = transfersByConnection.get(connection);
+    if (transfers != null) {
+      transfers.clear();
+    }
+  }
+
   private void startTurn() {
     Map.Entry<Object, Queue<Transfer>> turn = transfersByConnection.firstEntry();
     Queue<Transfer> transfers = turn.getValue();

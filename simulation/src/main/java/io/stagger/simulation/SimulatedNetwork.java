@@ -10,10 +10,12 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Connects simulated processes, with delay, reordering, loss, duplication and one-way cuts. */
 public final class SimulatedNetwork {
@@ -153,6 +155,19 @@ public final class SimulatedNetwork {
     @Override
     public long getReceivedByteCount(Peer sender, Service service) {
       return byteCountsByConnection.getOrDefault(new Connection(sender, peer, service), 0L);
+    }
+
+    /** Messages leave a simulated process at once. */
+    @Override
+    public long getQueuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void discardQueuedMessages(Peer target, Service service) {
+      Stream.of(uplinksByHost.get(peer.host()), downlinksByHost.get(target.host()))
+          .filter(Objects::nonNull)
+          .forEach(link -> link.discardTransfers(new Connection(peer, target, service)));
     }
 
     @Override

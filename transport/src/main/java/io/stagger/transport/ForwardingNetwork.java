@@ -23,6 +23,16 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public long getQueuedBytes() {
+    return network.getQueuedBytes();
+  }
+
+  @Override
+  public void discardQueuedMessages(Peer target, Service service) {
+    network.discardQueuedMessages(target, service);
+  }
+
+  @Override
   public Peer getLocalPeer() {
     return network.getLocalPeer();
   }

@@ -42,6 +42,12 @@ public interface Network {
   /** Like {@link #getReceivedByteCount()}, for one connection. A new one may restart at 0. */
   long getReceivedByteCount(Peer sender, Service service);
 
+  /** Returns the bytes of the messages that wait in this process, for all peers. */
+  long getQueuedBytes();
+
+  /** Drops the unsent messages for {@code target}, also those in the socket's buffer. */
+  void discardQueuedMessages(Peer target, Service service);
+
   void setReceiver(Service service, Receiver receiver);
 
   /**

@@ -57,6 +57,7 @@ final class AttemptTransitions {
             assignment.setSpec(assignment.getSpec().toBuilder().putTuning("reassignment", "false"));
           }
           assignment.setOutOfMemoryCount(command.getOutOfMemoryCount());
+          assignment.addAllRestrictedIncarnations(command.getRestrictedIncarnationsList());
           recordAttempt(stage, assignment, reservesGenerations);
         }
       }

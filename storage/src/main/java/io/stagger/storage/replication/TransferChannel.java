@@ -14,6 +14,9 @@ import java.nio.ByteBuffer;
 record TransferChannel(Network network, Peer peer, long transferId, boolean isClient) {
   static final int CHUNK_BYTES = 1 << 20;
 
+  /** A packed chunk occupies heap until it is sent, which a view of its block does not. */
+  private static final long MAX_PACKING_QUEUE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
   void sendSignal(Kind kind) {
     sendMessage(createMessage(kind), ByteBuffer.allocate(0));
   }
@@ -58,9 +61,11 @@ record TransferChannel(Network network, Peer peer, long transferId, boolean isCl
             : ByteBuffer.wrap(chunk.toArray(ValueLayout.JAVA_BYTE));
     StorageMessage.Builder message = createMessage(kind).setBlock(block).setOffset(offset);
     // Within a host, sending a byte costs less than packing it.
-    boolean isRemote = !peer.host().equals(network.getLocalPeer().host());
-    ByteBuffer integers = isRemote ? IntegerPacker.packBytes(payload) : null;
-    ByteBuffer packed = isRemote && integers == null ? FloatPacker.packBytes(payload) : integers;
+    boolean packs =
+        !peer.host().equals(network.getLocalPeer().host())
+            && network.getQueuedBytes() < MAX_PACKING_QUEUE_BYTES;
+    ByteBuffer integers = packs ? IntegerPacker.packBytes(payload) : null;
+    ByteBuffer packed = packs && integers == null ? FloatPacker.packBytes(payload) : integers;
     if (packed == null) {
       sendMessage(message, payload);
     } else {

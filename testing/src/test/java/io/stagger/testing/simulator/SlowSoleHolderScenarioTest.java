@@ -6,6 +6,7 @@ import io.stagger.coordinator.metadata.BlockTable;
 import io.stagger.testing.simulator.SimulatedCluster.NodeSlot;
 import io.stagger.testing.simulator.SimulatedCluster.WorkerSlot;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -13,6 +14,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowSoleHolderScenarioTest extends ShortageScenario {
   private static final int WORKER_COUNT = 10;
   private static final long NANOS_PER_BYTE = 500_000;
+
+  /** The echoes of link tests wait behind the copies for longer than the tests' timeout. */
+  @Test
+  void aLinkThatIsFullOfBlocksIsExcludedWithinSeconds() {
+    createCluster(4, 4, LARGE_MEMORY_BYTES);
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    simulator.runFor(Duration.ofSeconds(3));
+    cluster
+        .getNetwork()
+        .setLinkNanosPerByte(cluster.listWorkers().get(2).getHost(), NANOS_PER_BYTE / 4);
+
+    submitJob(
+        kMeans
+            .createSpec()
+            .clearAlgorithm()
+            .setDatasetName("points")
+            .putTuning("partitions-per-worker", "6"));
+    simulator.runFor(Duration.ofSeconds(6));
+
+    assertThat(cluster.findLeader().getState().getWorkers().listWorkers())
+        .filteredOn(worker -> !worker.getExclusionReason().isEmpty())
+        .extracting(worker -> worker.getInfo().getNodeId())
+        .containsExactly("worker-2");
+  }
 
   /** With one partition for each worker, a single block takes longer than every timeout. */
   @ParameterizedTest

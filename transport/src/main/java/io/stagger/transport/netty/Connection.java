@@ -3,6 +3,7 @@ package io.stagger.transport.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.stagger.transport.Network;
@@ -87,6 +88,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   void close() {
     channel.close();
+  }
+
+  /** Closes the socket without sending what it holds, which a TLS shutdown would wait for. */
+  void reset() {
+    eventLoop.executeOn(
+        channel,
+        () -> {
+          if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            channel.pipeline().firstContext().close();
+          }
+        });
   }
 
   /** Flushes without waiting for the actions that are queued on the event loop. Thread-safe. */

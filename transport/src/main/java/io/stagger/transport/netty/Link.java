@@ -85,6 +85,17 @@ final class Link {
     }
   }
 
+  /** Empties the queue and the socket's buffer. The next frame opens another connection. */
+  synchronized void discardFrames() {
+    queue.clear();
+    queuedBytes = 0;
+    Connection discarded = connection;
+    connection = null;
+    if (discarded != null) {
+      discarded.reset();
+    }
+  }
+
   private void enqueueFrame(OutgoingFrame frame) {
     if (queue.size() < MAX_QUEUED_FRAMES
         && queuedBytes + frame.getRemainingBytes() <= MAX_QUEUED_BYTES) {

@@ -119,7 +119,8 @@ public final class NettyNetwork implements Network {
     return links.size();
   }
 
-  long getQueuedBytes() {
+  @Override
+  public long getQueuedBytes() {
     return links.values().stream().mapToLong(Link::getQueuedBytes).sum();
   }
 
@@ -141,6 +142,14 @@ public final class NettyNetwork implements Network {
   public long getReceivedByteCount(Peer sender, Service service) {
     Link link = findLink(sender, service);
     return link == null ? 0 : link.getReceivedByteCount();
+  }
+
+  @Override
+  public void discardQueuedMessages(Peer target, Service service) {
+    Link link = links.get(new Link.Key(target.host(), target.port(), service));
+    if (link != null) {
+      link.discardFrames();
+    }
   }
 
   @Override

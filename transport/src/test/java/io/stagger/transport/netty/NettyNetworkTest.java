@@ -105,6 +105,20 @@ class NettyNetworkTest {
     assertThat(countDeliveredOfBurst(140_000, 0)).isEqualTo(131_072);
   }
 
+  @Test
+  void discardsTheQueuedMessagesOfAServiceAndDeliversLaterOnes() throws Exception {
+    sender.sendMessage(receiver.peer, Service.STAGE, 1, ByteBuffer.allocate(0));
+    assertThat(receiver.takeMessage().header()).containsExactly(1);
+
+    sender.eventLoop.execute(() -> {
+      sender.network.send(receiver.peer, Service.STAGE, new byte[] {2});
+      sender.network.discardQueuedMessages(receiver.peer, Service.STAGE);
+      sender.network.send(receiver.peer, Service.STAGE, new byte[] {3});
+    });
+
+    assertThat(receiver.takeMessage().header()).containsExactly(3);
+  }
+
   /** Sends in one event loop action, and returns the length of the prefix that arrives intact. */
   private int countDeliveredOfBurst(int messageCount, int payloadBytes) throws Exception {
     var deliveredCount = new AtomicInteger();

@@ -21,6 +21,12 @@ final class RateMeter {
   private static final int GROWTH_FACTOR = 8;
   private static final long SLOW_ECHO_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** An echo of this age is behind other data, whose arrival shows the rate as well. */
+  private static final Duration QUEUED_ECHO_AGE = Duration.ofSeconds(1);
+
+  /** More than the pings and probes that cross a link that is cut in one direction. */
+  private static final int MIN_ARRIVED_BYTES = 1 << 10;
+
   /** The leader has given up by then. */
   private static final Duration EXPIRY = Duration.ofSeconds(10);
 
@@ -72,6 +78,21 @@ final class RateMeter {
     long echoId = nextEchoId.getAsLong();
     echoesById.put(echoId, echo);
     loop.schedule(EXPIRY, () -> echoesById.remove(echoId));
+    long firstByteCount = network.getReceivedByteCount(echo.peer(), Service.STORAGE);
+    loop.schedule(QUEUED_ECHO_AGE, () -> endQueuedTest(echoId, echo, firstByteCount));
     network.requestEcho(echo.peer(), Service.STORAGE, echoId, echo.byteCount());
+  }
+
+  /** A slow link can queue an echo for longer than the leader waits for the result. */
+  private void endQueuedTest(long echoId, Echo echo, long firstByteCount) {
+    long byteCount = network.getReceivedByteCount(echo.peer(), Service.STORAGE) - firstByteCount;
+    if (byteCount >= MIN_ARRIVED_BYTES && echoesById.remove(echoId) != null) {
+      echo.onResult()
+          .accept(
+              echo.total().toBuilder()
+                  .setByteCount(byteCount)
+                  .setNanos(loop.nanoTime() - echo.sendNanos())
+                  .build());
+    }
   }
 }

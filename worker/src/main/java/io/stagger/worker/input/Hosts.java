@@ -16,6 +16,8 @@ final class Hosts {
   private final int[] hostIndexes;
   private final int[] threadCounts;
   private final BitSet listers = new BitSet();
+  private final BitSet unrestrictedWorkers = new BitSet();
+  private final BitSet unrestrictedHosts = new BitSet();
 
   private final List<BitSet> workersByHost = new ArrayList<>();
 
@@ -33,6 +35,12 @@ final class Hosts {
         workersByHost.add(new BitSet());
       }
       workersByHost.get(hostIndexes[worker]).set(worker);
+      if (!assignment
+          .getRestrictedIncarnationsList()
+          .contains(workers.get(worker).getIncarnation())) {
+        unrestrictedWorkers.set(worker);
+        unrestrictedHosts.set(hostIndexes[worker]);
+      }
       threadCounts[hostIndexes[worker]] += Math.max(1, workers.get(worker).getThreadCount());
     }
   }
@@ -62,11 +70,24 @@ final class Hosts {
     return decodeSet(hostSet).get(hostIndexes[worker]);
   }
 
+  /** Lists the workers of {@code hostSet}, and restricted ones only if it has no others. */
   int[] listWorkers(ByteString hostSet) {
     BitSet hosts = decodeSet(hostSet);
     BitSet selected = new BitSet();
     hosts.stream().forEach(host -> selected.or(workersByHost.get(host)));
-    return selected.stream().toArray();
+    return retainIfAny(selected, unrestrictedWorkers).stream().toArray();
+  }
+
+  /** Returns the hosts of {@code hostSet} that have one of its {@link #listWorkers workers}. */
+  BitSet selectReaderHosts(ByteString hostSet) {
+    return retainIfAny(decodeSet(hostSet), unrestrictedHosts);
+  }
+
+  private static BitSet retainIfAny(BitSet indexes, BitSet preferred) {
+    if (indexes.intersects(preferred)) {
+      indexes.and(preferred);
+    }
+    return indexes;
   }
 
   /** Returns the names of all hosts, by host index. */

@@ -30,7 +30,7 @@ final class ReaderHosts {
     this.files = files;
     this.hosts = hosts;
     hostsByFile =
-        files.stream().map(file -> Hosts.decodeSet(file.getHosts())).toArray(BitSet[]::new);
+        files.stream().map(file -> hosts.selectReaderHosts(file.getHosts())).toArray(BitSet[]::new);
     meanThreadBytes =
         (double) files.stream().mapToLong(ListedFile::getSize).sum()
             / countThreads(Hosts.decodeSet(hosts.getAllHostsSet()));

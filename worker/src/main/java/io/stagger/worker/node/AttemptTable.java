@@ -1,12 +1,15 @@
 package io.stagger.worker.node;
 
+import io.stagger.transport.Network;
 import io.stagger.transport.Peer;
+import io.stagger.transport.Service;
 import io.stagger.transport.proto.ActiveAttempt;
 import io.stagger.transport.proto.AttemptReport;
 import io.stagger.transport.proto.Directive;
 import io.stagger.transport.proto.HaltReport;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageKind;
+import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.transport.runtime.HeapReserve;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -119,6 +122,7 @@ final class AttemptTable {
     if (assignment.getKind() == StageKind.STAGE_KIND_IMPORT) {
       releaseCache(assignment.getJobId());
     }
+    discardSlowQueues(assignment);
     if (assignment.getKind() == StageKind.STAGE_KIND_ITERATE) {
       finishedModel.clear();
     }
@@ -256,5 +260,18 @@ final class AttemptTable {
   private boolean hasAttempt(String jobId) {
     return attempts.values().stream()
         .anyMatch(attempt -> attempt.getAssignment().getJobId().equals(jobId));
+  }
+
+  /** What an earlier attempt has queued on a slow link could take longer than the new attempt. */
+  private void discardSlowQueues(StageAssignment assignment) {
+    Network network = environment.network();
+    List<Long> restricted = assignment.getRestrictedIncarnationsList();
+    boolean isRestricted = restricted.contains(network.getLocalPeer().incarnation());
+    for (WorkerInfo member : assignment.getMembersList()) {
+      if (isRestricted || restricted.contains(member.getIncarnation())) {
+        network.discardQueuedMessages(Peer.of(member), Service.STAGE);
+        network.discardQueuedMessages(Peer.of(member), Service.STORAGE);
+      }
+    }
   }
 }

@@ -9,6 +9,7 @@ import io.stagger.formats.point.EmptyRows;
 import io.stagger.transport.proto.JobSpec;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.StageProgress;
+import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.input.InputListing;
 import io.stagger.worker.input.StageInput;
 import io.stagger.worker.input.proto.FileRange;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -34,6 +36,9 @@ import java.util.stream.IntStream;
 final class PartitionProducer implements PartitionRereader.Source {
   static final int PARTITIONS_PER_WORKER = 16;
   private static final long MAX_PARTITION_BYTES = 48 << 20;
+
+  /** A partition is one message, and the probes of its slow link wait behind it. */
+  private static final long MAX_RESTRICTED_PARTITION_BYTES = 2 << 20;
 
   /**
    * For each thread. Streaming holds several at once, and frees them only by garbage collection.
@@ -87,9 +92,13 @@ final class PartitionProducer implements PartitionRereader.Source {
     this.input = input;
     this.listing = listing;
     long memoryBytes = assignment.getMembers(localWorker).getMemoryBytes();
+    Predicate<WorkerInfo> isRestricted =
+        info -> assignment.getRestrictedIncarnationsList().contains(info.getIncarnation());
     maxPartitionBytes =
         Math.min(
-            MAX_PARTITION_BYTES,
+            isRestricted.test(assignment.getMembers(localWorker))
+                ? MAX_RESTRICTED_PARTITION_BYTES
+                : MAX_PARTITION_BYTES,
             memoryBytes / executor.getThreadCount() / MIN_PARTITIONS_IN_MEMORY);
     this.listener = listener;
     options = listing.getReadOptions(0).withCosineMetric(hasCosineMetric(assignment.getSpec()));
@@ -98,7 +107,7 @@ final class PartitionProducer implements PartitionRereader.Source {
         IntStream.range(0, workerCount).mapToDouble(listing::getAssignedBytes).toArray();
     double[] capacities =
         assignment.getMembersList().stream()
-            .mapToDouble(info -> Math.max(1, info.getThreadCount()))
+            .mapToDouble(info -> isRestricted.test(info) ? 0 : Math.max(1, info.getThreadCount()))
             .toArray();
     double shareCount = readBytes[localWorker] * workerCount / Math.max(1, listing.getTotalBytes());
     int partitionsPerWorker =
@@ -113,7 +122,8 @@ final class PartitionProducer implements PartitionRereader.Source {
     List<String> names = listing.listFileNames();
     // The row groups of a few files fall to few workers, whatever their byte ranges are.
     owners =
-        names.size() < 4 * workerCount && hasRowGroups(names.getFirst())
+        capacities[localWorker] == 0
+                || (names.size() < 4 * workerCount && hasRowGroups(names.getFirst()))
             ? OwnerSelector.createScattering(capacities)
             : OwnerSelector.createBalancing(localWorker, readBytes, capacities);
     initialPartitionBytes =

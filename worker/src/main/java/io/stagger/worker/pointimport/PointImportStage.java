@@ -19,12 +19,14 @@ import io.stagger.worker.stage.TreeReduction;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,7 @@ public final class PointImportStage extends InputStage {
   private TreeReduction<PartitionReport> durableReports;
   private final List<ImportedPartition> readPartitions = new ArrayList<>();
   private final Map<BlockId, Runnable> pausedReadsByBlock = new HashMap<>();
+  private final Queue<Runnable> deferredSends = new ArrayDeque<>();
   private @Nullable PartitionProducer producer;
   private @Nullable PartitionRereader rereader;
   private @Nullable LayoutAssembler assembler;
@@ -138,8 +141,12 @@ public final class PointImportStage extends InputStage {
                 channel.send(
                     sender, PointImportMessage.newBuilder().setPartitionAccepted(id).build()));
       }
-      case PARTITION_ACCEPTED ->
-          Objects.requireNonNull(pausedReadsByBlock.remove(message.getPartitionAccepted())).run();
+      case PARTITION_ACCEPTED -> {
+        Objects.requireNonNull(pausedReadsByBlock.remove(message.getPartitionAccepted())).run();
+        if (!deferredSends.isEmpty()) {
+          deferredSends.remove().run();
+        }
+      }
       case EXPECT_REPLICA -> {
         int owner = context.getBlocks().listHolderWorkers(message.getExpectReplica().getBlock())[0];
         recovery.addPartition(owner, message.getExpectReplica());
@@ -199,10 +206,11 @@ public final class PointImportStage extends InputStage {
         replication.addPartition(partition, read.block(), onAccepted);
       } else {
         pausedReadsByBlock.put(partition.getBlock().getId(), onAccepted);
-        channel.send(
-            owner,
-            PointImportMessage.newBuilder().setStorePartition(partition).build(),
-            read.block().asByteBuffer());
+        sendPartition(() ->
+            channel.send(
+                owner,
+                PointImportMessage.newBuilder().setStorePartition(partition).build(),
+                read.block().asByteBuffer()));
       }
     }
 
@@ -211,6 +219,15 @@ public final class PointImportStage extends InputStage {
       replication.onInputRead();
       isInputExhausted = isExhausted;
       reportIfCached();
+    }
+  }
+
+  /** A restricted worker sends one partition at a time, since its heartbeats queue behind them. */
+  private void sendPartition(Runnable send) {
+    if (pausedReadsByBlock.size() > 1 && topology.getPlacement().isRestricted(localWorker)) {
+      deferredSends.add(send);
+    } else {
+      send.run();
     }
   }
 

@@ -22,14 +22,21 @@ public final class Placement {
   private final UnitSlots units;
   private final int[] owners;
   private final int replacementEpoch;
+  private final List<Long> restrictedIncarnations;
 
   private Placement(
-      SlotTable slots, Grid grid, UnitSlots units, int[] owners, int replacementEpoch) {
+      SlotTable slots,
+      Grid grid,
+      UnitSlots units,
+      int[] owners,
+      int replacementEpoch,
+      List<Long> restrictedIncarnations) {
     this.slots = slots;
     this.grid = grid;
     this.units = units;
     this.owners = owners;
     this.replacementEpoch = replacementEpoch;
+    this.restrictedIncarnations = restrictedIncarnations;
   }
 
   /** Returns the placement at which the receiver of {@code assignment} starts. */
@@ -43,7 +50,8 @@ public final class Placement {
             units.getUnitCount() > 0
                 ? units.homes()
                 : assignment.getInitialOwnersList().stream().mapToInt(owner -> owner).toArray(),
-            0);
+            0,
+            assignment.getRestrictedIncarnationsList());
     for (PlacementChange change : assignment.getEarlierChangesList()) {
       placement = placement.applyChange(change);
     }
@@ -69,7 +77,8 @@ public final class Placement {
         grid,
         nextUnits,
         nextOwners,
-        change.getReplacementsCount() > 0 ? nextSlots.getEpoch() : replacementEpoch);
+        change.getReplacementsCount() > 0 ? nextSlots.getEpoch() : replacementEpoch,
+        restrictedIncarnations);
   }
 
   public int getEpoch() {
@@ -85,9 +94,25 @@ public final class Placement {
     return slots.isLive(slot);
   }
 
-  /** Returns whether the worker of {@code slot} will stop soon, so that its work must move. */
+  /**
+   * Returns whether the worker of {@code slot} will stop or leave the job soon, so that its work
+   * must move.
+   */
   public boolean isLeaving(int slot) {
-    return slots.isLeaving(slot);
+    return slots.isLeaving(slot) || isRestricted(slot);
+  }
+
+  /**
+   * Returns whether the worker of {@code slot} is excluded, and takes part only to read its files.
+   */
+  public boolean isRestricted(int slot) {
+    return !restrictedIncarnations.isEmpty()
+        && isLive(slot)
+        && restrictedIncarnations.contains(getWorker(slot).getIncarnation());
+  }
+
+  private boolean isStaying(int slot) {
+    return isLive(slot) && !isLeaving(slot);
   }
 
   /** Returns the present worker of {@code slot}, or its last one if it is vacant. */
@@ -176,7 +201,7 @@ public final class Placement {
   UnitSlots planUnits(long[] unitWeights, int[] builders, long memoryBytes, boolean keepsGroups) {
     long stayingDomainCount =
         IntStream.range(0, getSlotCount())
-            .filter(slots::isStaying)
+            .filter(this::isStaying)
             .mapToObj(slot -> getWorker(slot).getFailureDomain())
             .distinct()
             .count();
@@ -186,7 +211,7 @@ public final class Placement {
             grid.getGroupSizesCount() > 0 ? grid.getGroupSizesList() : List.of(getSlotCount()));
     return new UnitPlanner(
             layout,
-            stayingDomainCount > 1 ? slots::isStaying : slots::isLive,
+            stayingDomainCount > 1 ? this::isStaying : slots::isLive,
             unitWeights,
             memoryBytes)
         .planNewUnits(builders, keepsGroups);

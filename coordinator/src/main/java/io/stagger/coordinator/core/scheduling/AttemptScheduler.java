@@ -42,6 +42,7 @@ final class AttemptScheduler {
   private final LateWorkerPolicy lateWorkers;
   private final BrokenLinkPolicy brokenLinks;
   private final ExclusionPolicy exclusions;
+  private final RestrictedMemberPolicy restrictions;
   private final FailingHostPolicy failingHosts;
   private final SlotBinder binder;
   private final GridSwitcher grids;
@@ -69,6 +70,7 @@ final class AttemptScheduler {
     lateWorkers = new LateWorkerPolicy(sessions, admission);
     brokenLinks = new BrokenLinkPolicy(term, sessions, cuts);
     exclusions = new ExclusionPolicy(term, admission, deferredFailures, brokenLinks, repair);
+    restrictions = new RestrictedMemberPolicy(term, admission);
     failingHosts = new FailingHostPolicy(term.getState());
     binder = new SlotBinder(term, sessions);
     grids = new GridSwitcher(term, sessions, outOfMemory);
@@ -82,9 +84,9 @@ final class AttemptScheduler {
   void beginReconciliation(List<JobRecord> activeJobs) {
     List<String> activeIds = activeJobs.stream().map(JobRecord::getId).toList();
     earliestStartNanosByJob.keySet().retainAll(activeIds);
-    startNanosByAttempt
-        .keySet()
-        .retainAll(jobs.listRunningStages().stream().map(JobStage::getAttemptId).toList());
+    List<Long> attemptIds = jobs.listRunningStages().stream().map(JobStage::getAttemptId).toList();
+    startNanosByAttempt.keySet().retainAll(attemptIds);
+    restrictions.retainAttempts(attemptIds);
     brokenLinks.beginReconciliation(activeIds);
     exclusions.retainJobs(activeIds);
     failingHosts.retainJobs(activeIds);
@@ -139,8 +141,11 @@ final class AttemptScheduler {
   private @Nullable String findRestartReason(JobStage stage, List<WorkerInfo> workers) {
     long nowNanos = term.getLoop().nanoTime();
     long startNanos = startNanosByAttempt.computeIfAbsent(stage.getAttemptId(), _ -> nowNanos);
-    String reason =
-        lateWorkers.findRestartReason(stage, Duration.ofNanos(nowNanos - startNanos), workers);
+    Duration age = Duration.ofNanos(nowNanos - startNanos);
+    String reason = lateWorkers.findRestartReason(stage, age, workers);
+    if (reason == null) {
+      reason = restrictions.findRestartReason(stage, age);
+    }
     if (reason == null) {
       reason = admission.findYieldReason(stage.job());
     }
@@ -169,6 +174,7 @@ final class AttemptScheduler {
             .setAllowsSingleDomain(
                 !failingWorkers.isEmpty()
                     || FailureDomainProbe.getMinDomainCount(job.getSpec()) == 1)
+            .addAllRestrictedIncarnations(restrictions.selectRestricted(stage, members))
             .setRefreshesHolders(true);
     term.getState().getWorkers().listSchedulable().stream()
         .filter(worker -> !members.contains(worker))

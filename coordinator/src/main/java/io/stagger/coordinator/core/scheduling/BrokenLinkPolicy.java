@@ -28,14 +28,17 @@ final class BrokenLinkPolicy {
   /** After a peer's pause, a few heartbeats still report it as unreachable. */
   private static final long CONFIRMATION_NANOS = Duration.ofSeconds(4).toNanos();
 
+  /** The link of a restricted member is slow, and may still carry data of an earlier attempt. */
+  private static final long RESTRICTED_CONFIRMATION_NANOS = Duration.ofMinutes(5).toNanos();
+
   private static final long MAX_REPORT_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private record JobLink(String jobId, Link link) {}
 
-  /** The times of the first and the last of a series of reports that a link is unreachable. */
-  private record Evidence(long firstNanos, long lastNanos) {
+  /** A series of reports that a link is unreachable, which must last until {@code dueNanos}. */
+  private record Evidence(long dueNanos, long lastNanos) {
     boolean isConfirmed() {
-      return lastNanos - firstNanos >= CONFIRMATION_NANOS;
+      return lastNanos - dueNanos >= 0;
     }
   }
 
@@ -73,10 +76,13 @@ final class BrokenLinkPolicy {
       term.getState().getCuts().listCuts().stream()
           .filter(cut -> CutTable.separates(cut, reporter.getInfo(), peer))
           .forEach(cut -> blockingCutsByJob.computeIfAbsent(jobId, _ -> new HashSet<>()).add(cut));
+      List<Long> restricted = stage.getAssignment().getRestrictedIncarnationsList();
+      boolean isSlow = restricted.contains(incarnation) || restricted.contains(member);
       evidenceByLink.merge(
           new JobLink(jobId, new Link(reporter.getInfo(), peer)),
-          new Evidence(nowNanos, nowNanos),
-          (earlier, _) -> new Evidence(earlier.firstNanos(), nowNanos));
+          new Evidence(
+              nowNanos + (isSlow ? RESTRICTED_CONFIRMATION_NANOS : CONFIRMATION_NANOS), nowNanos),
+          (earlier, _) -> new Evidence(earlier.dueNanos(), nowNanos));
     }
   }
 

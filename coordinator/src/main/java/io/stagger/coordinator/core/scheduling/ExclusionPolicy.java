@@ -123,6 +123,11 @@ final class ExclusionPolicy {
       selection.keepsHosts = isPresenceListing(job) || needsAllHosts(job);
       marked.forEach(worker -> selection.tryExclude(List.of(worker)));
     }
+    selection.keepsHosts = false;
+    selection.keepsInputHolders = false;
+    marked.stream()
+        .filter(worker -> RestrictedMemberPolicy.hasDeliveredInput(job, worker))
+        .forEach(worker -> selection.tryExclude(List.of(worker)));
     removeMembers(job, selection.members.stream().filter(selection.excluded::contains).toList());
     return responsive.stream().filter(worker -> !selection.excluded.contains(worker)).toList();
   }

@@ -138,6 +138,13 @@ final class PhaseOutputs {
     return true;
   }
 
+  /** Makes the copy of the task's pieces their only location. */
+  void moveToReplica(int task) {
+    int replicaSlot = replicaSlots[task];
+    selectHolder(task, slot -> slot == replicaSlot);
+    replicaSlots[task] = InputFetcher.NO_SLOT;
+  }
+
   boolean isReleased(int output) {
     return releasedOutputs.contains(output);
   }

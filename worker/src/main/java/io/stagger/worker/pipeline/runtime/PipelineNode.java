@@ -147,6 +147,9 @@ public final class PipelineNode implements FailureDetector.Listener {
       services.loop.schedule(REQUEST_DELAY, this::replaceScheduler);
     } else {
       term = 1;
+      while (topology.getPlacement().isRestricted(schedulerSlot)) {
+        schedulerSlot++;
+      }
       if (topology.getLocalWorker() == schedulerSlot) {
         scheduler = createScheduler(/* collectsInventories= */ false);
       }

@@ -60,6 +60,9 @@ final class ReplicaPlanner {
     if (copy != null && copy.target.equals(target)) {
       pendingCopies.remove(key);
       lineage.getOutputs(key.phase()).addReplica(key.task(), target.slot);
+      if (isRestricted(copy.source)) {
+        lineage.getOutputs(key.phase()).moveToReplica(key.task());
+      }
     }
   }
 
@@ -70,12 +73,18 @@ final class ReplicaPlanner {
   /**
    * Returns whether the end of {@code phase} must wait for the copies of its outputs, because it
    * releases inputs or ends their repair. One lost output could then need all tasks of all earlier
-   * phases again.
+   * phases again. It also waits for those of a restricted worker, which then sends each byte once.
    */
   boolean delaysEnd(int phase) {
-    return ((copiesAllOutputs && phase > 0) || lineage.releasesOutputs(phase))
-        && pendingCopies.keySet().stream()
-            .anyMatch(key -> key.phase() == phase && !droppedCopies.contains(key));
+    boolean awaitsAll = (copiesAllOutputs && phase > 0) || lineage.releasesOutputs(phase);
+    return pendingCopies.entrySet().stream()
+        .filter(pending -> awaitsAll || isRestricted(pending.getValue().source))
+        .map(Map.Entry::getKey)
+        .anyMatch(key -> key.phase() == phase && !droppedCopies.contains(key));
+  }
+
+  private boolean isRestricted(int slot) {
+    return topology.getPlacement().isRestricted(slot);
   }
 
   /** Cancels the copies that cannot end or have no use, and orders those that are missing. */
@@ -122,7 +131,9 @@ final class ReplicaPlanner {
     int source = outputs.getSlot(key.task());
     for (int count = 0; count < usable.size() && !sizes.isEmpty(); count++) {
       nextTarget = (nextTarget + 1) % usable.size();
-      SlotQueue target = usable.get(nextTarget);
+      // A target fetches one batch at a time, which bounds the bytes that wait on a slow link.
+      SlotQueue target =
+          usable.get(isRestricted(source) ? (source + count) % usable.size() : nextTarget);
       var worker = topology.getWorker(target.slot);
       if (!worker.getFailureDomain().equals(topology.getWorker(source).getFailureDomain())
           && byteCount <= worker.getMemoryBytes() / MEMORY_DIVISOR) {

@@ -344,7 +344,7 @@ final class Scheduler {
             task,
             report != null
                 && hasLiveHolders(report, 1)
-                && outputs.selectHolder(task, services.detector::isResponsive));
+                && outputs.selectHolder(task, this::isResponsive));
       }
     }
     lineage.findNeededTasks();
@@ -353,7 +353,7 @@ final class Scheduler {
     }
     Set<TaskKey> assignedTasks = new HashSet<>();
     for (SlotQueue queue : queues.values()) {
-      boolean isResponsive = services.detector.isResponsive(queue.slot);
+      boolean isResponsive = isResponsive(queue.slot);
       for (SlotQueue.Entry entry : List.copyOf(queue.entries)) {
         TaskKey key = entry.task.key();
         boolean isDismissed =
@@ -495,9 +495,12 @@ final class Scheduler {
   }
 
   private boolean canRunTasks(SlotQueue queue) {
-    return queue.hasInventory
-        && queue.spillFailure == null
-        && services.detector.isResponsive(queue.slot);
+    return queue.hasInventory && queue.spillFailure == null && isResponsive(queue.slot);
+  }
+
+  /** A restricted worker is always late, and no other could repeat its tasks. */
+  private boolean isResponsive(int slot) {
+    return services.detector.isResponsive(slot) || topology.getPlacement().isRestricted(slot);
   }
 
   private boolean isLeaving(SlotQueue queue) {
