@@ -43,4 +43,5 @@ A share with fewer than 16 units then has less than one unit of work for 128 byt
 ## A slow link
 
 The tester's PageRank had once taken 1.56 times as long as with the worker killed. Four runs with 74d9660f took 1.25 to 1.39 times, and the worker was excluded after waits of 1.2 to 1.4 s.
+A fifth run, with 0f094255 on a loaded machine, **missed the limit again**: 5.4 s against 3.5 s. The fault adds 0.9 to 1.9 s, most of it before the exclusion, and the limit allows about 1.75 s.
 Counting all waits for a confirmed slow link, and not only those beyond the tolerated share, changed none of five simulated detection times of 1.2 to 1.5 s. It also made a point import miss its limit, and was not kept.
