@@ -39,6 +39,11 @@ final class GridRouter {
   /** Limits the rate of smaller batches. A few frames go at once, and a burst is combined. */
   private static final Duration DELAY_PER_BATCH = Duration.ofMillis(1);
 
+  /** A worker that has received this much within a second waits for queues, not for a fault. */
+  private static final int BUSY_BYTES = 2 << 20;
+
+  private static final long BUSY_NANOS = Duration.ofSeconds(1).toNanos();
+
   interface Receiver {
     void onFrame(int routeIndex, byte[] header, ByteBuffer payload);
   }
@@ -61,6 +66,11 @@ final class GridRouter {
   private final Map<Integer, Batch> batchesByHop = new LinkedHashMap<>();
   private boolean isFlushScheduled;
 
+  // The bytes that have arrived since windowStartNanos, fewer than BUSY_BYTES.
+  private long windowBytes;
+  private long windowStartNanos;
+  private long busyEndNanos;
+
   /** {@code transmitter} sends a batch to a slot, whose router gets it in {@link #onBatch}. */
   GridRouter(
       EventLoop loop,
@@ -76,6 +86,8 @@ final class GridRouter {
     this.transmitter = transmitter;
     this.receiver = receiver;
     routeIndexes = new int[groups.getWorkerCount()];
+    windowStartNanos = loop.nanoTime();
+    busyEndNanos = windowStartNanos;
   }
 
   void sendFrame(int target, byte[] header, ByteBuffer payload) {
@@ -99,9 +111,14 @@ final class GridRouter {
         new Frame(target, secondRelay, routeIndexes[target], ByteBuffer.wrap(header), payload));
   }
 
-  /** Leaves the current route to {@code target}, on which a probe has timed out. */
+  /**
+   * Leaves the current route to {@code target}, on which a probe has timed out. During a bulk
+   * exchange it stays, because longer routes and retransmissions would lengthen all queues.
+   */
   void advanceRoute(int target) {
-    routeIndexes[target]++;
+    if (loop.nanoTime() - busyEndNanos >= 0) {
+      routeIndexes[target]++;
+    }
   }
 
   /** Follows the route on which a frame of {@code sender} has arrived, unless it is an old one. */
@@ -115,6 +132,12 @@ final class GridRouter {
   }
 
   void onBatch(ByteBuffer batch) {
+    windowBytes += batch.remaining();
+    if (windowBytes >= BUSY_BYTES) {
+      busyEndNanos = windowStartNanos + BUSY_NANOS;
+      windowStartNanos = loop.nanoTime();
+      windowBytes = 0;
+    }
     while (batch.hasRemaining()) {
       int target = batch.getInt();
       int secondRelay = batch.getInt();
