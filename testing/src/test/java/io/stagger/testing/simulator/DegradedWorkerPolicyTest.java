@@ -119,21 +119,26 @@ class DegradedWorkerPolicyTest {
   @BeforeEach
   void startWorkers() {
     for (int index = 0; index < WORKER_COUNT; index++) {
-      var worker = new Worker(index);
+      Worker worker = registerWorker(index);
       workers.add(worker);
-      LogEntry.Builder entry = LogEntry.newBuilder();
-      entry.getRegisterWorkerBuilder().setWorker(worker.info);
-      term.proposeDecision("registering", entry);
-      repeat(
-          worker.process,
-          500,
-          () -> policy.recordReport(worker.info.getIncarnation(), worker.meter.takeReport()));
       repeat(worker.process, 200, () -> workers.forEach(peer -> worker.sendBytes(peer, 100)));
       simulator.runFor(Duration.ofMillis(40));
     }
     repeat(leader, 100, policy::onTick);
     simulator.runFor(Duration.ofSeconds(1));
     suspect = workers.get(3);
+  }
+
+  private Worker registerWorker(int index) {
+    var worker = new Worker(index);
+    LogEntry.Builder entry = LogEntry.newBuilder();
+    entry.getRegisterWorkerBuilder().setWorker(worker.info);
+    term.proposeDecision("registering", entry);
+    repeat(
+        worker.process,
+        500,
+        () -> policy.recordReport(worker.info.getIncarnation(), worker.meter.takeReport()));
+    return worker;
   }
 
   private static void repeat(EventLoop loop, long intervalMillis, Runnable action) {
@@ -245,6 +250,22 @@ class DegradedWorkerPolicyTest {
     simulator.runFor(DURATION);
 
     assertThat(excluded).isEmpty();
+  }
+
+  /** Three peers wait behind a cut all the time, and 300 workers raise the limit to 3.5 s. */
+  @ParameterizedTest
+  @CsvSource({"2500, 0", "20000, 1"})
+  void earlierWaitsDoNotCountAgainstALinkThatHasPassedATest(int slowMillis, int exclusionCount) {
+    for (int index = WORKER_COUNT; index < 300; index++) {
+      registerWorker(index);
+    }
+    workers.subList(6, 9).forEach(peer -> network.cutLink("host-3", peer.info.getHost()));
+    simulator.runFor(DURATION);
+
+    suspect.setNanosPerByte(10 * NANOS_PER_BYTE_AT_100_MBIT);
+    simulator.runFor(Duration.ofMillis(slowMillis));
+
+    assertThat(excluded).hasSize(exclusionCount);
   }
 
   /** Brief pauses make some echoes late, and the end of the cut answers all others. */

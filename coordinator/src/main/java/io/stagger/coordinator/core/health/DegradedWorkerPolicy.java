@@ -215,18 +215,18 @@ public final class DegradedWorkerPolicy {
       long hostBytes = Objects.requireNonNull(bytesByHost.get(worker.getHost()));
       if (episode.excessTicks() >= limitTicks
           && history.isAwaited(tick)
-          && isAtFault(worker, episode)) {
+          && isAtFault(worker, episode, limitTicks)) {
         excludeUnlessLoaded(worker, episode, hostBytes);
       }
     });
   }
 
   /** Returns whether the worker's own clock shows pauses, or other workers find its link slow. */
-  private boolean isAtFault(WorkerInfo worker, Episode episode) {
+  private boolean isAtFault(WorkerInfo worker, Episode episode, double limitTicks) {
     WaitHistory history = getHistory(worker.getIncarnation());
     long lateNanos =
         history.getCounters().getLateLoopNanos() - episode.baseline().getLateLoopNanos();
-    return suspectTests.hasSlowLink(worker)
+    return suspectTests.hasSlowLink(worker, limitTicks)
         || lateNanos / 1e9 >= MIN_PAUSED_SHARE * countReportedSeconds(history, episode);
   }
 

@@ -22,6 +22,7 @@ final class SuspectTests {
     /** The slow results since the last fast one. A test without a reply shows nothing. */
     private int slowCount;
 
+    private long lastPassTick = Long.MIN_VALUE;
     private long nextTestTick;
     private long lastResultTick;
   }
@@ -45,9 +46,12 @@ final class SuspectTests {
         .removeIf(series -> series.runningCount == 0 && series.lastResultTick < oldestTick);
   }
 
-  boolean hasSlowLink(WorkerInfo worker) {
+  /** Waits before a passed test had another cause, so none may be within {@code limitTicks}. */
+  boolean hasSlowLink(WorkerInfo worker, double limitTicks) {
     Series series = seriesByIncarnation.get(worker.getIncarnation());
-    return series != null && series.slowCount >= REQUIRED_SLOW_COUNT;
+    return series != null
+        && series.slowCount >= REQUIRED_SLOW_COUNT
+        && series.lastPassTick <= clock.getAsLong() - (long) limitTicks;
   }
 
   /** Starts the tests that are due. A slow one counts as a wait of its tester. */
@@ -71,6 +75,7 @@ final class SuspectTests {
             series.lastResultTick = clock.getAsLong();
             if (tests.isHealthyRate(rate, startTick)) {
               series.slowCount = 0;
+              series.lastPassTick = startTick;
               series.nextTestTick = series.lastResultTick + TICKS_AFTER_PASS;
             } else if (rate > 0) {
               series.slowCount++;
