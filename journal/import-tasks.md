@@ -71,6 +71,6 @@ Their anonymous memory peaked at 1,505 to 1,661 MiB during the imports.
 ## Open
 
 - A page-level worker spills about 15 GB of hashed pieces, and serves about 700,000 reads of a few kB in each all-to-all phase. If they miss the page cache, the disk's operations a second decide. Merging a worker's outputs by partition would make the reads sequential. Not measured.
-- Each all-to-all phase costs a worker two messages for each other worker: 0.6 s at 800 small machines, 13 times for hashed ids. The old import relayed over the grid there.
+- Each all-to-all phase costs a worker two messages for each other worker. Many workers with small shares [now relay them](import-relays.md).
 - The scheduler sends each result to each worker itself.
 - The memory of an import is reserved, but its temporary disk space is not: a graph whose pieces do not fit is refused only when the disks are full.

@@ -19,6 +19,7 @@ import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.runtime.Topology;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.StageLinks;
 import io.stagger.worker.stage.TuningSwitches;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -96,6 +97,10 @@ final class Driver
     boolean hasLargeShares =
         blockBytesPerWorker / topology.getWorkerCount() >= MIN_BLOCK_BYTES_PER_DIRECT_LINK;
     grid = new Grid(topology, switches.getBoolean("direct-routes", hasLargeShares));
+    boolean hasFewWorkers = grid.getSlotCount() < StageLinks.MIN_RELAYING_WORKER_COUNT;
+    if (!switches.getBoolean("direct-routes", hasLargeShares || hasFewWorkers)) {
+      context.enableRelayFailover();
+    }
     board = new StatusBoard(grid, job);
     links = new Links(grid, loop, channel, board, job.getMode() == ExchangeMode.MINIMA, onEvent);
     long memoryBytes = topology.getWorker(grid.getLocalSlot()).getMemoryBytes();

@@ -26,6 +26,7 @@ import io.stagger.worker.pipeline.spill.OutputStore;
 import io.stagger.worker.runtime.TaskExecutor;
 import io.stagger.worker.stage.Placement;
 import io.stagger.worker.stage.StageContext;
+import io.stagger.worker.stage.StageLinks;
 import io.stagger.worker.stage.TuningSwitches;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,10 +50,7 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
   /** Smaller tasks would need more memory for their results than they save. */
   private static final long MIN_TASK_BYTES = 1 << 20;
 
-  /** With fewer workers, the messages to all others cost less than the bytes of relays. */
-  private static final int MIN_RELAYING_WORKER_COUNT = 128;
-
-  /** The same with more input for each pair of workers. See journal/import-relays.md. */
+  /** With less input for each pair of workers, messages cost more than a relay's second copy. */
   private static final long MIN_INPUT_BYTES_PER_DIRECT_LINK = 2 << 20;
 
   private record Plan(SplitTable splits, List<RowFormat> formats, CheckedPhase firstPhase) {}
@@ -208,7 +206,7 @@ abstract class PipelineStage extends InputStage implements PipelineHost {
   private void chooseRoutes(long inputBytes) {
     int workerCount = firstWorkers.size();
     boolean prefersDirectRoutes =
-        workerCount < MIN_RELAYING_WORKER_COUNT
+        workerCount < StageLinks.MIN_RELAYING_WORKER_COUNT
             || inputBytes / workerCount / workerCount >= MIN_INPUT_BYTES_PER_DIRECT_LINK;
     node.setUsesRelays(
         !TuningSwitches.parse(context.getAssignment().getSpec())

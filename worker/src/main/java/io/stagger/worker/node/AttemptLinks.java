@@ -36,6 +36,7 @@ final class AttemptLinks {
   private final Map<Integer, ReliableLink> links = new HashMap<>();
   private final GridRouter router;
   private boolean usesRelays;
+  private boolean hasRelayFailover;
 
   /** Frames that overtook the binding of their sender, whose window bounds them. */
   private List<Runnable> earlyFrames = new ArrayList<>();
@@ -87,10 +88,15 @@ final class AttemptLinks {
     this.usesRelays = usesRelays;
   }
 
+  void enableRelayFailover() {
+    hasRelayFailover = true;
+  }
+
   /** With relays, silence indicates a cut only once every kind of route has failed. */
   boolean isSilent(ReliableLink link) {
     return link.isPeerSilent()
-        && (!usesRelays || link.getUnansweredProbeCount() > GridRouter.ROUTE_CYCLE_LENGTH);
+        && (!(usesRelays || hasRelayFailover)
+            || link.getUnansweredProbeCount() > GridRouter.ROUTE_CYCLE_LENGTH);
   }
 
   void onFrame(Peer sender, byte[] header, ByteBuffer payload) {
@@ -175,7 +181,7 @@ final class AttemptLinks {
             loop,
             encodePrefix(worker),
             (header, payload) -> {
-              if (usesRelays) {
+              if (usesRelays || (hasRelayFailover && router.hasLeftFirstRoute(worker))) {
                 router.sendFrame(worker, header, payload);
               } else {
                 transmitMessage(peer, header, payload);

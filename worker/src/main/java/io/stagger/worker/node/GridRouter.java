@@ -121,6 +121,11 @@ final class GridRouter {
     }
   }
 
+  /** Returns whether either end has had a timeout on the link with {@code target}. */
+  boolean hasLeftFirstRoute(int target) {
+    return routeIndexes[target] > 0;
+  }
+
   /** Follows the route on which a frame of {@code sender} has arrived, unless it is an old one. */
   void adoptRoute(int sender, int routeIndex) {
     routeIndexes[sender] = Math.max(routeIndexes[sender], routeIndex);

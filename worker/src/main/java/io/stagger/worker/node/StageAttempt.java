@@ -348,6 +348,11 @@ final class StageAttempt implements StageContext {
   }
 
   @Override
+  public void enableRelayFailover() {
+    links.enableRelayFailover();
+  }
+
+  @Override
   public int getThreadCount() {
     return environment.computePool().getThreadCount();
   }

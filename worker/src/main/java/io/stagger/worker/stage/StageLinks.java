@@ -6,6 +6,9 @@ import java.time.Duration;
 
 /** The reliable links from this worker to the others of an attempt. */
 public interface StageLinks {
+  /** With fewer workers, a message to each other one is cheap, and a silent link is rare. */
+  int MIN_RELAYING_WORKER_COUNT = 128;
+
   /** Two probe intervals of a link, and the round trips of a retransmission. */
   Duration RELAY_BYPASS_TIME = Duration.ofSeconds(2);
 
@@ -29,6 +32,12 @@ public interface StageLinks {
    * it.
    */
   void setUsesRelays(boolean usesRelays);
+
+  /**
+   * Moves a direct link to such relays once it is silent. It suits a stage whose messages do not
+   * queue for seconds.
+   */
+  void enableRelayFailover();
 
   default void send(int worker, MessageLite header) {
     send(worker, header, ByteBuffer.allocate(0));
