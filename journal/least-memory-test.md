@@ -19,3 +19,5 @@ Seeds 0 to 11 ran on four cores of a loaded machine. No accepted job ran out of 
 
 Of seeds 100 to 113, four failed at ced74f7a. Seeds 100, 104 and 110 pass since [the smallest workers count their idle heap](worker-memory.md#the-smallest-workers) and hubs are counted first, as do 4, 8 and 11. Seed 109 showed that [points had no room for a loss](bugs/points-leave-no-room-for-a-loss.md).
 Of seeds 200 to 204 at 7e7a65c3, 202 failed with a hub on `96m`.
+Of seeds 205 to 209, with 0cf38633's changes, 206 failed: an import without a hub ran out of memory in `build` on `104m` with three threads, and was refused without counts. Its cause was not examined. Seed 109 passes.
+A seed took 3.9 core-minutes on average in 22 runs, so 200 need about 13 core-hours.

@@ -118,6 +118,9 @@ G1's concurrent cycle does not stop it. Workers with several threads therefore u
 | k = 18,000 x 768, 245,000 points | `1024m` | 1,119 to 1,143 with one thread, 1,042 with two | 1,018 with one |
 | k = 27,500 x 768, 4 threads, G1 | `1536m` | Not run | 1,420 |
 | k = 5,700 x 768 with 4 threads; PageRank with 8 | `384m` | Not run | 393; 392 |
+| k = 6,900 likewise | `448m` | Not run | 463; 470 |
+| k = 8,600, both with 8 threads | `560m` | Not run | 531; 568 |
+| PageRank, 37.5 million vertices on three workers of 2 threads, one killed, G1 | `1536m` | Not run | 1,407 |
 
 The cost is in pauses, which one thread now does. In the first table they rose from 1.5 s with G1 to 3.3 s of a worker's 25 CPU s. In a PageRank with a kill they rose from 1.4 to 2.0 s, while the CPU time fell from 25.5 to 22.7 s.
 The wall time on free cores was not measured. One-thread workers below 2 GiB have half their earlier young generation, since the old one was smaller than the job memory.
@@ -129,5 +132,5 @@ A larger `-Xmx` would have refused nothing, but raised the excess over the optio
 
 ### Still open
 
-- Below about 450 MiB, the JVM's 90 to 130 MiB and a job's live data can exceed the option. Reserving that much would leave a worker of 128 MiB nothing. `NodeCommandLineTest.aSmallWorkerHasRoomForTheJvmBesideItsJobs` checks only the sizes.
+- Below 600 MiB, the JVM's 90 to 130 MiB and a job's live data can exceed the option. Reserving that much would leave a worker of 128 MiB nothing. `NodeCommandLineTest.aSmallWorkerHasRoomForTheJvmBesideItsJobs` checks only the sizes.
 - From 1.5 GiB, regions still cost up to 30% with 150 MiB a thread: 38.5 million vertices were refused on two workers with 8 threads. The serial collector would be slow for such workers, and the parallel one was not tried again.
