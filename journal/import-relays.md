@@ -38,6 +38,16 @@ Each task reads from every worker. Messages cost no processor time here, so the 
 
 With a paused relay or one with a slow link, 48 workers took 4.1 s, and repeated one task.
 
+## One machine
+
+42 real workers on 12 loaded cores, with 20 million hashed edges, groups of 7 and `direct-routes` set. Each cell is one verified run, so the times show no difference.
+
+| | Direct | Relays |
+|---|--:|--:|
+| Import on new JVMs | 18.4 s | 16.9 s |
+| Import of the second job, in which two workers are killed | 6.4 s | 6.6 s |
+| Sockets of the median worker, first job | 90 | 52 |
+
 ## What failed
 
 - **Changing the route on every timeout.** With links so slow that a direct run took 4.3 s, all probes timed out, and the longer routes and retransmissions took 33 s. The probes there are as large as the data, which exaggerates it.
