@@ -49,6 +49,6 @@ Six workers, 48 files, 10 Mbit/s, and one file without another copy:
 
 - Before its exclusion, a slow owner of points starts all its background writes, because a stalled write frees its slot. They time out and are repeated. A limit on stalled writes would delay the hedges after the loss of a rack, and was not tried. If the job cannot spare the worker's failure domain, this does not end.
 - Nothing gives heartbeats priority on the link. A restricted member and repair queue about 2 MiB, which takes the failure timeout of 10 s below 2 Mbit/s if the link has one deep queue.
-- A job that starts during such a repair fetches the same blocks itself. Repair then took 263 s and sent 160 MB for 82 MB.
+- With k-means started during such a repair, two runs took 263 and 273 s and sent about twice the 82 MB. The job ended after 275 s in the second. Some reads still failed once after 10 s. The job and repair probably fetch the same blocks, but that was not traced.
 - A restricted member can still be the root or an inner node of the listing's tree.
 - None of this has run on separate machines.
