@@ -4,6 +4,7 @@ import io.stagger.coordinator.metadata.JobTable;
 import io.stagger.coordinator.proto.JobRecord;
 import io.stagger.formats.ReadOptions;
 import io.stagger.formats.location.InputVersion;
+import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSummary;
 import java.util.Map;
 import java.util.Set;
@@ -41,15 +42,19 @@ final class InputChanges {
    * release recorded no checksum, and its readers give some unchanged files another meaning.
    */
   static @Nullable String findChangedShape(JobTable jobs, JobRecord job, JobSummary summary) {
-    Map<String, String> actual = describeShape(summary);
-    Map<String, String> expected = describeShape(mergeEarlierSummaries(jobs, job));
+    JobSummary earlier = mergeEarlierSummaries(jobs, job);
+    if (earlier.getInputChecksumsCount() > 0) {
+      return null;
+    }
+    Map<String, String> actual = describeShape(job, summary);
+    Map<String, String> expected = describeShape(job, earlier);
     return streamMismatches(actual, expected, String::equals)
         .findFirst()
         .map(name -> "%s is %s instead of %s".formatted(name, actual.get(name), expected.get(name)))
         .orElse(null);
   }
 
-  private static Map<String, String> describeShape(JobSummary summary) {
+  private static Map<String, String> describeShape(JobRecord job, JobSummary summary) {
     Map<String, String> shape = new TreeMap<>();
     summary
         .getMetricsMap()
@@ -60,6 +65,13 @@ final class InputChanges {
             shape.put("the id type", value > 0 ? "string" : "integer");
           }
         });
+    // The releases describe the columns of points in different words.
+    if (job.getSpec().getDatasetKind() == DatasetKind.DATASET_KIND_GRAPH) {
+      summary.getSchemasMap().entrySet().stream()
+          .filter(schema -> !schema.getKey().equals(ReadOptions.WARM_START))
+          .forEach(schema ->
+              shape.put("the schema of " + schema.getKey(), "'" + schema.getValue() + "'"));
+    }
     return shape;
   }
 

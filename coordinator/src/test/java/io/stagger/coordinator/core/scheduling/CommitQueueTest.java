@@ -22,6 +22,7 @@ import io.stagger.transport.Service;
 import io.stagger.transport.netty.NettyEventLoop;
 import io.stagger.transport.proto.CommitKind;
 import io.stagger.transport.proto.CommitRequest;
+import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.FailureKind;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.JobSpec;
@@ -96,21 +97,32 @@ class CommitQueueTest {
 
   /** An earlier release's import has no checksum, and another reader. */
   @ParameterizedTest
-  @CsvSource({"vertexCount, 40, 50, 0", "textIdBytes, 80, 0, 0", "textIdBytes, 80, 90, 1"})
+  @CsvSource({
+    "vertexCount, 40, 50, source = a, 0",
+    "textIdBytes, 80, 0, source = a, 0",
+    "vertexCount, 40, 40, source = b, 0",
+    "textIdBytes, 80, 90, source = a, 1"
+  })
   void aRepeatedImportMustGiveTheEarlierDataset(
-      String metric, double earlierValue, double value, int expectedLayoutCount) {
+      String metric, double earlierValue, double value, String schema, int expectedLayoutCount) {
     startImport();
     Snapshot.Builder snapshot = state.toSnapshot().toBuilder();
+    snapshot.getJobsBuilder(0).getSpecBuilder().setDatasetKind(DatasetKind.DATASET_KIND_GRAPH);
     snapshot
         .getJobsBuilder(0)
         .addEarlierStagesBuilder()
         .getResultBuilder()
         .getSummaryBuilder()
-        .putMetrics(metric, earlierValue);
+        .putMetrics(metric, earlierValue)
+        .putSchemas("input", "source = a");
     state = ClusterState.fromSnapshot(snapshot.build());
     term = new Term(2, state, clock, new SilentNetwork(), new ImmediateLog());
     CommitRequest.Builder request = createLayoutRequest();
-    request.getManifestBuilder().getSummaryBuilder().putMetrics(metric, value);
+    request
+        .getManifestBuilder()
+        .getSummaryBuilder()
+        .putMetrics(metric, value)
+        .putSchemas("input", schema);
 
     sendRequest(request);
 
