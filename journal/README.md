@@ -5,6 +5,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Fixed-point jobs
 
+- [PageRank's second and third jobs, and the units of a small share](early-job-slowdown.md)
 - [The eager runtime on separate machines](eager-on-separate-machines.md)
 - [General acceleration of linear jobs](fixed-point-acceleration.md)
 - [How asynchronous PageRank rounds should be](fixed-point-asynchrony.md)
@@ -29,6 +30,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Graph import
 
+- [Routes along the grid](import-relays.md)
 - [Cache misses and compilation in a graph import](import-cache-misses.md)
 - [Importing sorted, dense ids without copies](import-dense-ids.md)
 - [Keeping an import's bytes where they are](import-locality.md)
@@ -78,6 +80,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Membership, coordinators and storage
 
+- [The leader replicates its timers](replicated-timers.md)
+- [A slow link with the only copy of some data](slow-sole-holder.md)
 - [Replicating points in the background](background-replication.md)
 - [Writing and hedging blocks](block-writes.md)
 - [Where the control plane spends a short job's time](control-plane-latency.md)
@@ -114,6 +118,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Inputs and outputs
 
+- [One description of an input for every repeat](repeat-identity.md)
 - [What a machine that is down may have at an input's path](absent-host-mounts.md)
 - [One absent machine does not stop the night](absent-machines.md)
 - [A worker deletes only what an export wrote](background-deletion.md)
@@ -161,6 +166,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Benchmarks, tests and reviews
 
+- [The brief's night on the present runtimes](brief-night.md)
+- [Contradictions between the documents](document-contradictions.md)
 - [Where the time goes in the page-level night](page-time-table.md)
 - [The page-level night on 32 machines](page-rehearsal.md)
 - [Measuring where the time goes](time-profile.md)

@@ -48,7 +48,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A custom job whose intermediate models have no result parts gives a `--round latest` output with only `job.json` | Fixed: [catalog-readers](catalog-readers.md) |
 | A repeated `run_job` raises `CONFLICT` while its job is still queued, if a file landed after the submission; a later repeat succeeds. | Fixed: [python-repeat-conflicts-while-queued](bugs/python-repeat-conflicts-while-queued.md) |
 | If the submission's listing failed with `INVALID_INPUT` or `DATA_LOST` but the job succeeded, a repeated `run_job` with a shard holder down raises a false `CONFLICT` | Fixed by reading, if each other host has a shard of its own: [python-late-input-misses-deleted-shard](bugs/python-late-input-misses-deleted-shard.md) |
-| After an election with most of its hosts down and two failure domains up, an overdue job can end `COMPLETE`. Elections less than 2 minutes apart each restart its age. | Untried: [clock-step-expires-deadline](bugs/clock-step-expires-deadline.md) |
+| After an election with most of its hosts down and two failure domains up, an overdue job can end `COMPLETE`. Elections less than 2 minutes apart each restart its age. | Fixed: [replicated-timers](replicated-timers.md) |
 | A repeated `run` with an unfinished job nests `retryLookupRequest` in `retryThroughRefusal`, so an outage during its listing is retried for 10 minutes instead of 5 | Untried |
 | A metadata restore to a backup from during an uploaded job's import finds the uploads deleted once that import has committed (4a49ee9a) | No loss: [restore-during-upload-import](bugs/restore-during-upload-import.md) |
 | The tester of the client fixes only read d3ab077e, e0f4493d and ceac0297, and ran nothing with skewed clocks or a table with quoted ids | Untried |
@@ -110,7 +110,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Thresholds at 32 and 256 workers, models near 2^24 values, and the out-degree limit | Untried |
 | A personalized PageRank with a sparse warm start loses all rank when a worker dies in the first step | Fixed: [sparse-warm-start-loses-all-rank](bugs/sparse-warm-start-loses-all-rank.md) |
 | A jar's classes load parent-first, so Stagger's Jackson or protobuf replaces its own | True by reading, as in both releases. The manual now says so. |
-| A callback of `CompletableFuture.completeOnTimeout` in a jar's job finds none of the jar's services | Untried since it was seen. The tester suspects the JDK's delay scheduler thread. |
+| A callback of `CompletableFuture.completeOnTimeout` in a jar's job finds none of the jar's services | Open: [timeout-callback-lacks-services](bugs/timeout-callback-lacks-services.md) |
 | Hung input or output calls fill the pool that decodes assignments | Fixed once their job has ended: [blocked-file-calls-fill-pool](bugs/blocked-file-calls-fill-pool.md), [s3-attempt-timeout](bugs/s3-attempt-timeout.md) |
 
 ## Admission
@@ -145,8 +145,8 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A warm start is refused if `ranks` links to a hidden name, or with `--rounds` if only some machines link it | Fixed: [linked-ranks-fail-warm-start](bugs/linked-ranks-fail-warm-start.md) |
 | An unrelated large or compressed file with the stem of a missing part counts as that part | Fixed: [sibling-file-hides-missing-part](bugs/sibling-file-hides-missing-part.md) |
 | `_GENERATION` decreases after a restore | Fixed: [ids-reused-after-rollback](bugs/ids-reused-after-rollback.md) |
-| An upgrade from 83cadd4 during exports on the workers leaves `.stagger-staging-JOB-ATTEMPT-deleted`, which may stay or make its parent unusable as an input | Untried since it was seen once. All 36 outputs were right. |
-| An S3 output with a backslash in its name fails on SeaweedFS with "rejected every conditional write" | Untried since it was seen once. The tester suspects the server. |
+| An upgrade from 83cadd4 during exports on the workers leaves `.stagger-staging-JOB-ATTEMPT-deleted`, which may stay or make its parent unusable as an input | Seen again after an upgrade during an export: [output-leads-without-a-bug](bugs/output-leads-without-a-bug.md) |
+| An S3 output with a backslash in its name fails on SeaweedFS with "rejected every conditional write" | A fault of the server, which the error now names: [output-leads-without-a-bug](bugs/output-leads-without-a-bug.md) |
 | With one failure domain, repeating a complete `run` on machine-local shards exits with 3, and one with `output-on-workers` was still waiting after 50 s | Present, and a known issue: [keyed-retry-waits-for-lookup](bugs/keyed-retry-waits-for-lookup.md) |
 | `pagerank --rounds --warm-start OUTPUT` ignores `OUTPUT/ranks/_MANIFEST` for an absent machine or a missing table, while the error recommends a `_MANIFEST`. With a machine down, `--warm-start OUTPUT/ranks` runs at once | Fixed: [shards-need-evidence](shards-need-evidence.md) |
 | `pagerank --rounds` from an output that a download has replaced on one machine fails with "give each shard its own file name", which does not name the cause | Untried since it was seen once |
@@ -158,7 +158,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `PublicationHosts` takes the minimum identity version of a host. A replacement machine with fewer workers keeps an old record, and counts as a participant | Fixed: [output-catalog](output-catalog.md) |
 | Python raises `UNAVAILABLE` for an absent output whose record has no `job.json`: one from an earlier release, or above 8 KiB | Fixed: [python-output-catalog](python-output-catalog.md) |
 | Output lookups with machines that are added, removed, renamed or replaced, and under upgrades, pauses, network cuts or load | Not run by the tester of lookups |
-| A machine whose disk was read-only when an export completed without it keeps its stale output and hidden staging directories until the next export | Fixed if it had published that export: [failing-host-cannot-revert](bugs/failing-host-cannot-revert.md). Otherwise untried since it was seen. No wrong read followed. |
+| A machine whose disk was read-only when an export completed without it keeps its stale output and hidden staging directories until the next export | Not reproduced: [output-leads-without-a-bug](bugs/output-leads-without-a-bug.md) |
 | An export that completes without a failing machine can put the whole result on one machine, and the client gets no warning | True, and no loss by itself: [drain-ignores-output-parts](bugs/drain-ignores-output-parts.md) |
 | `OutputParts.isTableRenamed` takes any empty directory for the renamed table if any host, not only this one, wrote no part | Fixed: [shards-need-evidence](shards-need-evidence.md) |
 | Publication with metadata restores, a full disk, a shared file system, or Parquet and k-means outputs under faults, and `ExportTimes.orderAfterReplaced` | Not run by the tester of publication |
@@ -198,7 +198,7 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `ChunkServer` keeps a damaged mapping, and reports nothing, while requests arrive less than 2 s apart | Fixed: [served-mapping-stays-damaged](bugs/served-mapping-stays-damaged.md) |
 | Hedged and retried writes leave copies that the leader and `worker_block_bytes` do not count, until the worker registers again | Untried |
 | A stop between a rollback and the registration loses the report of forgotten machines in `KnownHosts` | Fixed: [declared-restore](declared-restore.md) |
-| After an election, a job's deadline ends early if most sampled hosts stepped forward. A job from before any heartbeat has only the leader's clock. | The first is a known issue. The second is untried. |
+| After an election, a job's deadline ends early if most sampled hosts stepped forward. A job from before any heartbeat has only the leader's clock. | Fixed: [replicated-timers](replicated-timers.md) |
 | `_GENERATION` after a restore in which a worker with an older position reports first | Fixed: [declared-restore](declared-restore.md) |
 
 ## Operation
@@ -217,31 +217,31 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | `curl` rejects a replacement coordinator's new host name | Fixed in the manual's steps for a replacement |
 | A cloned machine starts under the original's identity | Fixed: [one-process-for-each-coordinator](one-process-for-each-coordinator.md) |
 | `cluster wait` counts drained workers, and `/metrics` omits failed exports | The first is fixed: [wait-counts-drained-workers](bugs/wait-counts-drained-workers.md). The manual lists no gauge for exports. |
-| Clients with an old `client.json` find no leader while a moved coordinator leads | Untried. The manual says to distribute the change. |
+| Clients with an old `client.json` find no leader while a moved coordinator leads | Present, by reading: [moved-coordinator-shown-down](bugs/moved-coordinator-shown-down.md) |
 | An import may erase the record of a replaced machine's lost shards, if that machine still runs undrained | Fixed: [old-worker-hides-lost-shards](bugs/old-worker-hides-lost-shards.md) |
 | `CopyPlanner` tracks free space for each worker, also where workers share a disk, so a plan may overfill a small machine | Untried; two workers on a disk showed nothing |
-| An upload evicts no surplus copies | Reproduced, and a known issue |
+| An upload evicts no surplus copies | Fixed: [surplus-copies-refuse-upload](bugs/surplus-copies-refuse-upload.md) |
 | On one host, a restore does not wait for workers that were added after the backup | Fixed: [declared-restore](declared-restore.md) |
 | After two replacements of one coordinator, a peer with an old log may compare it with the first replacement, if that still runs | Fixed: [one-process-for-each-coordinator](one-process-for-each-coordinator.md) |
-| A supervisor cannot restart workers if only `vector.jar` is deleted | Untried |
+| A supervisor cannot restart workers if only `vector.jar` is deleted | Fixed: [supervisor-needs-vector-jar](bugs/supervisor-needs-vector-jar.md) |
 | `cluster start` on an emptied directory, by hand or under another supervisor, creates a local cluster | Documented in both releases. Only the unit is guarded: [empty-disk-forms-second-cluster](bugs/empty-disk-forms-second-cluster.md) |
-| With two hosts, a clock that steps back extends a deadline after a coordinator's restart | Seen in two overloaded runs, and not in a third |
-| After its timeout, `cluster stop` warns, but lists a surviving process as stopped and exits with 0 | Seen. Deliberate, so that the other nodes can start: [stop-returns-before-exit](bugs/stop-returns-before-exit.md) |
-| `NodeLauncher.stopNodes` waits without a timeout for its own children | Untried |
+| With two hosts, a clock that steps back extends a deadline after a coordinator's restart | Fixed: [replicated-timers](replicated-timers.md) |
+| After its timeout, `cluster stop` warns, but lists a surviving process as stopped and exits with 0 | Fixed: [stop-reports-survivor-as-stopped](bugs/stop-reports-survivor-as-stopped.md) |
+| `NodeLauncher.stopNodes` waits without a timeout for its own children | Fixed: [stop-reports-survivor-as-stopped](bugs/stop-reports-survivor-as-stopped.md) |
 | With negative free space, blocks may move without a blocked job, or to a full disk | Untried |
 | For 2 minutes after a restore, expired results may count as unavailable | They now do until their jobs are deleted: [declared-restore](declared-restore.md) |
 | A download's host is renamed before it crashes, and `CopyPlanner.isUnrecoverable` ignores temporary files | The first is fixed: [output-catalog](output-catalog.md). The second is untried. |
 | Allowed roots that contain the cluster directory expose other nodes' files | Within the promise, which names a worker's own directories |
-| Copying the template over a directory that has formed a second cluster keeps `host=127.0.0.1` in `machine.properties` | Untried |
+| Copying the template over a directory that has formed a second cluster keeps `host=127.0.0.1` in `machine.properties` | Fixed: [template-over-local-cluster](bugs/template-over-local-cluster.md) |
 | docs/security.md does not replace the template's credentials, and under another supervisor nothing updates `client.json` | Fixed in the manual's steps, which were not run |
 | A signal during the first start leaves `cds/work.PID`, and no later start retries, because `create_caches` writes its stamp first | Fixed: [process-launch](process-launch.md) |
-| `cluster stop` misses a coordinator once `cluster.properties` names another host for it, and extra workers once `workers` is deleted from `machine.properties` | Untried |
+| `cluster stop` misses a coordinator once `cluster.properties` names another host for it, and extra workers once `workers` is deleted from `machine.properties` | Fixed: [stop-misses-running-nodes](bugs/stop-misses-running-nodes.md) |
 | A machine that starts once without its data disk keeps a lost-disk record, so its older shards are refused | Fixed: [shards-need-evidence](shards-need-evidence.md) |
 | `cluster remove A B` that fails at B cannot be repeated, because A gives `NOT_FOUND` | Fixed: [repeated-removal](bugs/repeated-removal.md) |
-| `sudo stagger cluster start --workers N` leaves files that the service's user cannot use | Untried |
+| `sudo stagger cluster start --workers N` leaves files that the service's user cannot use | Fixed: [root-start-leaves-unusable-files](bugs/root-start-leaves-unusable-files.md) |
 | A drain before step 5 of a restore does not copy retained blocks, which another backup may name | Fixed: [declared-restore](declared-restore.md) |
-| `job delete` moves `stagger_last_completion_timestamp_seconds` back, and a retry of an unaccepted job lowers `stagger_jobs{state="FAILED"}` | Untried |
-| For seconds after a restore, `cluster status` shows an absent worker as `DOWN`, while `cluster remove` says that it is up | Untried since it was seen twice |
+| `job delete` moves `stagger_last_completion_timestamp_seconds` back, and a retry of an unaccepted job lowers `stagger_jobs{state="FAILED"}` | Present, by reading. A fix needs replicated counters. |
+| For seconds after a restore, `cluster status` shows an absent worker as `DOWN`, while `cluster remove` says that it is up | Fixed: [down-worker-cannot-be-removed](bugs/down-worker-cannot-be-removed.md) |
 | A replaced machine that still runs, and a one-way cut from the leader to a restarting worker, which keeps it out | Untried |
 
 ## Dashboard
@@ -251,21 +251,21 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Work that others do for a paused k-means worker has no marks | Refuted, by reading: backups change no owner. The manual now says so. |
 | Paused time counts as computing | Fixed: [pause-counted-as-computing](bugs/pause-counted-as-computing.md) |
 | "Under-replicated" stays 0 while repair runs, and a dead worker shows 0 B free | The 0 is right, by a run: results have three copies, and it counts blocks with fewer than two. The 0 B is fixed: [down-worker-has-no-free-disk](bugs/down-worker-has-no-free-disk.md) |
-| A dashboard whose own coordinator is paused shows it as `UP` and leader, because `api.js` waits 30 s | Untried since it was seen once |
-| Stragglers are listed as 1.1x and 1.6x slow, although the threshold is 1.8 | Untried since it was seen once |
-| `JobActivity.recordSummary` never lowers the live `rounds` or `errorBound` after a restart from an earlier checkpoint | Untried |
+| A dashboard whose own coordinator is paused shows it as `UP` and leader, because `api.js` waits 30 s | Fixed: [status-hides-exclusions-and-elections](bugs/status-hides-exclusions-and-elections.md) |
+| Stragglers are listed as 1.1x and 1.6x slow, although the threshold is 1.8 | Fixed: [status-hides-exclusions-and-elections](bugs/status-hides-exclusions-and-elections.md) |
+| `JobActivity.recordSummary` never lowers the live `rounds` or `errorBound` after a restart from an earlier checkpoint | Fixed: [status-hides-exclusions-and-elections](bugs/status-hides-exclusions-and-elections.md) |
 | `LateWorkerPolicy.selectDispensable` may omit a host from a lookup after 1.5 s of silence, which would hide its download | Fixed: [output-catalog](output-catalog.md) |
 | `getOutputGeneration` ignores `ReportedOutputs`, so a second download after a restore may go unreported | Fixed: [output-catalog](output-catalog.md) |
-| A host that first starts in a later term repeats `recordRollback`, so hosts that have reported and stopped may count as unreported | Untried; from reading |
+| A host that first starts in a later term repeats `recordRollback`, so hosts that have reported and stopped may count as unreported | Obsolete, by reading |
 | `OutputLookupStage.describeCopy` ignores read errors, so a night that no running holder can read may be skipped | Fixed: [catalog-readers](catalog-readers.md) |
 | After a restore, workers that missed the lost history may run a queued job before another reports the rollback | Fixed: [declared-restore](declared-restore.md) |
 | An export on the workers omits one end of a healed link, so an output there without a generation may survive `--overwrite` | Fixed: [record-before-rename](record-before-rename.md) |
 | Streamed k-means with one full disk stalls for 20 s on `OutOfMemoryError`, until the worker restarts | Fixed: [full-disk-streamed-points](bugs/full-disk-streamed-points.md) |
-| An upload that is paused beyond its lease exits with 2 instead of 3 | Untried since it was seen |
-| A corrupt gzip part with an intact trailer fails a PageRank warm start, while a corrupt bzip2 part is skipped | Untried since it was seen |
-| `cluster drain A B` cannot be repeated after A's removal | Untried since it was seen |
+| An upload that is paused beyond its lease exits with 2 instead of 3 | Fixed: [slow-upload-times-out](bugs/slow-upload-times-out.md) |
+| A corrupt gzip part with an intact trailer fails a PageRank warm start, while a corrupt bzip2 part is skipped | Fixed: [damaged-part-fails-warm-start](bugs/damaged-part-fails-warm-start.md) |
+| `cluster drain A B` cannot be repeated after A's removal | Fixed: [repeated-removal](bugs/repeated-removal.md) |
 | Late S3 requests leave k-means arrays in a PageRank output that has replaced them | Fixed: [s3-complete-responses-and-fenced-writes](s3-complete-responses-and-fenced-writes.md) |
-| After all jobs are deleted, chained `--rounds` nights on the workers need `--overwrite` | Untried since it was seen |
+| After all jobs are deleted, chained `--rounds` nights on the workers need `--overwrite` | Fixed: [repeat-identity](repeat-identity.md) |
 
 ## Catalog, restores and the page-level workloads
 
@@ -279,16 +279,16 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | A restart during a second replacement of a coordinator at a new address blocks elections until its directory is emptied | Untried; from reading |
 | `job result --round latest --output-on-workers` ignores `--round` | Fixed: the command names the conflict. |
 | Python's `find_latest_output` returns a recorded PageRank night whose directories were removed, and the job fails | Fixed: [python-finds-removed-ranks](bugs/python-finds-removed-ranks.md) |
-| `--init OUT` during an overwrite of `OUT` can exit with 2 instead of repeating the lookup | Seen; no fix tried |
-| A worker with `--worker-memory 3g` had 3,350 MiB resident during k-means | Fixed for workers of 560 MiB or more: [worker-memory](worker-memory.md) |
+| `--init OUT` during an overwrite of `OUT` can exit with 2 instead of repeating the lookup | Fixed: [init-races-with-overwrite](bugs/init-races-with-overwrite.md) |
+| A worker with `--worker-memory 3g` had 3,350 MiB resident during k-means | Fixed for workers of 600 MiB or more: [worker-memory](worker-memory.md) |
 | Generated web graphs need 24 to 26 rounds, and cnr-2000 needs 30. Generated hosts have at most 50,000 pages. | Seen: [lifted-graph](lifted-graph.md) |
 
 ## Partial faults, losses and overload
 
 | Lead | State |
 |---|---|
-| A recomputed result is read, then expires or is deleted, and a restore follows. Its manifest block is gone, so the first run's values could be served. | Untried; from reading |
-| One worker reads all of a lost worker's point partitions again at once, which could exceed its memory | Untried; two runs peaked at 683 of 700 MiB |
+| A recomputed result is read, then expires or is deleted, and a restore follows. Its manifest block is gone, so the first run's values could be served. | Fixed: [restore-revives-replaced-result](bugs/restore-revives-replaced-result.md) |
+| One worker reads all of a lost worker's point partitions again at once, which could exceed its memory | Fixed: [reread-without-backpressure](bugs/reread-without-backpressure.md) |
 | A worker of an exact round holds one more encoded table, and copies of up to 1/64 of its memory under frequent losses. Admission counts neither. | Untried |
 | Block reads, uploads and repair still try an excluded worker, and rely on hedging | Untried with a further loss, or at scale |
 | A worker that is slowed more than four times can be excluded during an import, which may cost more than keeping it | Seen on one machine |
@@ -298,4 +298,15 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | Large k without prefixes has no panel bounds, and the replay of seeding has no prefixes | Open: [kmeans-avx2](kmeans-avx2.md) |
 | Repeating a slow holder's inputs in `collect` and `resolve`, as in `build`, would save up to 8 s on 250 machines | Open: [import-tail](import-tail.md) |
 | `AttemptTable` can run a full collection during an attempt, for blocks of an earlier job | Seen: [import-tail](import-tail.md) |
-| With VNNI, k-means' collector uses 26 core-seconds a machine on `page`, against 1 to 6 with AVX2 | Seen: [page-time-table](page-time-table.md) |
+| With VNNI, k-means' collector uses 26 core-seconds a machine on `page`, against 1 to 6 with AVX2 | Probably fixed, and not measured at that size: [profiles-of-another-processor](bugs/profiles-of-another-processor.md) |
+| A worker with replaced blocks registers and is lost before it deletes them, the job is deleted, and a restore follows | Untried; from reading: [restore-revives-replaced-result](bugs/restore-revives-replaced-result.md) |
+| A recomputed result may stay unreadable if its manifest's holders are removed just after a restore | Untried; from reading |
+| The full-disk policy counts excluded workers' space, so a job may restart every 35 s | Untried; from reading |
+| After an election during a cut, jobs were refused with "1 answer" although two failure domains reached the leader | Seen once |
+| Admission omits the room for a lost domain for stored points, and for the model beside the points' state | Untried |
+| Heartbeats have no priority, so bulk traffic could starve them below about 2 Mbit/s | Untried |
+| k-means with many equal centroids is very slow: 68 s for 3 rounds of 20,650 points with k = 4,111 | Seen, in a15f75d7 too |
+| A `--vertices` or `--teleport` list of names with spaces gets an error that asks for `--header` | Seen |
+| JSON Lines with the keys "1" and "2" can be refused with `--columns 1,2` | Seen |
+| A warm-start part with zeros in its middle fails the job | Seen |
+| `{previous-date}` skips a night for which the client has an empty directory, whereas Python raises | Seen |
