@@ -147,8 +147,10 @@ public final class RetainedOutputs {
       throws IOException {
     long generation = OutputGenerations.readGeneration(staging.observeTarget());
     Optional<PreparedOutput> prepared = PreparedOutput.readMarker(Path.of(staging.getLocation()));
-    if (generation == attempt.generation()
-        && (prepared.isPresent() ? attempt.isReverted() : !attempt.isConfirmed())) {
+    if ((prepared.isPresent() ? attempt.isReverted() : !attempt.isConfirmed())
+        && (generation == attempt.generation()
+            || (staging.observeTarget().isEmpty()
+                && hasEarlierOutput(attempt, staging, prepared.isPresent())))) {
       restoreTarget(attempt, staging);
     } else if (prepared.isPresent()) {
       if (policy != null && attempt.generation() == confirmedGeneration) {
@@ -160,6 +162,16 @@ public final class RetainedOutputs {
     }
     staging.delete();
     return true;
+  }
+
+  /** Unless {@code isPrepared}, content without a generation may be the attempt's own. */
+  private static boolean hasEarlierOutput(Attempt attempt, StagingArea staging, boolean isPrepared)
+      throws IOException {
+    TargetState retained = staging.observeRetained();
+    long generation = OutputGenerations.readGeneration(retained);
+    return !retained.isEmpty()
+        && generation != attempt.generation()
+        && (isPrepared || generation > 0);
   }
 
   /** Returns false if another worker has taken over, or {@code resolution} is not done. */
@@ -200,7 +212,7 @@ public final class RetainedOutputs {
   }
 
   private static void checkRevertible(Attempt attempt, TargetState target) throws IOException {
-    if (OutputGenerations.readGeneration(target) != attempt.generation()) {
+    if (!target.isEmpty() && OutputGenerations.readGeneration(target) != attempt.generation()) {
       throw new IOException("another export has replaced generation " + attempt.generation());
     }
     REVERT_POLICY.checkTarget(attempt.location(), target);

@@ -225,6 +225,11 @@ final class LocalStagingArea implements StagingArea {
     }
   }
 
+  @Override
+  public TargetState observeRetained() {
+    return new LocalTargetState(Files.exists(content) ? content : previous);
+  }
+
   /** Returns whether the content was exchanged with a directory. */
   private boolean installContent(TargetCheck check) throws IOException {
     while (true) {

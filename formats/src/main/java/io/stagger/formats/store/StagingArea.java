@@ -61,6 +61,11 @@ public interface StagingArea {
     throw new UnsupportedOperationException("the replaced output of " + getLocation() + " is gone");
   }
 
+  /** Returns the content of a local directory if it exists, or else the replaced target. */
+  default TargetState observeRetained() {
+    throw new UnsupportedOperationException("the replaced output of " + getLocation() + " is gone");
+  }
+
   /** Deletes the location, unless it holds the only whole output. Idempotent. */
   void delete() throws IOException;
 }

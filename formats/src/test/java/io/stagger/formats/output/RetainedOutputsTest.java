@@ -26,6 +26,7 @@ class RetainedOutputsTest {
 
   private final FileAccess files = FileAccess.createUnrestricted();
   @TempDir Path directory;
+  @TempDir Path lostDirectory;
   private Path output;
 
   @BeforeEach
@@ -142,11 +143,8 @@ class RetainedOutputsTest {
   @ValueSource(strings = {"previous", "claim"})
   void neitherRepeatsNorRevertsTheRenameOfAPreparedOutput(String name) throws IOException {
     prepareGeneration(2).run();
-    try (Stream<Path> entries = Files.walk(directory, 2)) {
-      Path previous =
-          entries.filter(path -> path.toString().contains("/previous-")).findAny().orElseThrow();
-      Files.move(previous, Path.of(previous.toString().replace("/previous-", "/" + name + "-")));
-    }
+    Path previous = findPreviousDirectory();
+    Files.move(previous, Path.of(previous.toString().replace("/previous-", "/" + name + "-")));
 
     resolveAttempts(2, createAttempt(2, false));
 
@@ -180,6 +178,68 @@ class RetainedOutputsTest {
     assertThat(retained.findPreparedAttempt(output.toString(), 2)).hasValue(createAttempt(2, true));
     assertThat(retained.findPreparedAttempt(output.toString(), 3)).isEmpty();
     assertThat(retained.findPreparedAttempt(output + "-other", 2)).isEmpty();
+  }
+
+  /** The earlier output is under {@code name}, which a crash during a rename determines. */
+  @ParameterizedTest
+  @ValueSource(strings = {"previous", "claim", "content"})
+  void restoresTheEarlierOutputIfTheTargetIsLost(String name) throws IOException {
+    prepareGeneration(2).run();
+    Path previous = findPreviousDirectory();
+    String claim = previous.getFileName().toString().replace("previous", name);
+    Files.move(previous, previous.resolveSibling(name.equals("content") ? name : claim));
+    Files.move(output, lostDirectory.resolve("out"));
+
+    resolveAttempts(1, createRevertedAttempt(2));
+
+    assertOnlyGeneration(1);
+  }
+
+  @Test
+  void restoresAnEarlierOutputWithoutAGenerationIntoAnEmptyTarget() throws IOException {
+    Files.delete(output.resolve("_GENERATION"));
+    prepareGeneration(2).run();
+    Files.move(output, lostDirectory.resolve("out"));
+    Files.createDirectory(output);
+
+    resolveAttempts(0, createRevertedAttempt(2));
+
+    assertThat(output.resolve("job.json")).exists();
+    assertThat(output.resolve("_GENERATION")).doesNotExist();
+  }
+
+  @Test
+  void revertsUnpreparedAttemptsIfTheTargetIsLost() throws IOException {
+    publishGeneration(2);
+    publishGeneration(3);
+    Files.move(output, lostDirectory.resolve("out"));
+
+    revertAttempts(3, 2);
+
+    assertOnlyGeneration(1);
+  }
+
+  @Test
+  void neverMovesAnAttemptsOwnContentToALostTarget() throws IOException {
+    prepareGeneration(2);
+    StagedOutput incomplete =
+        StagedOutput.create(files, output.toString(), true, RetainedOutputs.formatToken("job", 3));
+    Files.createFile(Path.of(incomplete.getStagingLocation(), "content", "centroids.npy"));
+    Files.move(output, lostDirectory.resolve("out"));
+
+    resolveAttempts(1, createAttempt(3, false), createRevertedAttempt(2));
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private Path findPreviousDirectory() throws IOException {
+    try (Stream<Path> entries = Files.walk(directory, 2)) {
+      return entries.filter(path -> path.toString().contains("/previous-")).findAny().orElseThrow();
+    }
+  }
+
+  private Attempt createRevertedAttempt(long generation) {
+    return new Attempt("job", output.toString(), generation, false, true);
   }
 
   private Runnable prepareGeneration(long generation) throws IOException {
