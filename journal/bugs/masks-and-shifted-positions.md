@@ -14,3 +14,5 @@
 **Cost.** Points whose names are renumbered, such as `x1,x2` for centroids of `x0,x1`, need the centroids' columns by position.
 
 **Remains.** Names above 4,096 characters in all are recorded as digests, which show only a whole permutation. A title of one word in an adjacency list has the form of an isolated vertex.
+
+An independent tester (model) then showed that a list of masked rows still lost its mask. It is now converted with `numpy.ma.asarray` (`test_a_list_of_masked_rows_is_refused`).

@@ -1,6 +1,6 @@
 # Old waits excluded a worker whose link was slow for a moment
 
-- **Found by:** the lead (model), on 495 separate machines.
+- **Found by:** a developer (model), on 495 separate machines.
 - **Symptom:** Workers were excluded for waits of 20 to 54 s, and readmitted seconds later.
 - **Cause:** Waits behind other workers' links added up without a bound while the worker passed its link tests. Three slow tests then sufficed.
 - **Fix:** A slow link counts only if no test has passed for as long as the limit.

@@ -1,6 +1,6 @@
 # Losses and exclusions restarted an import that had every file
 
-- **Found by:** the lead (model), on 472 and 495 separate machines with two copies of each file.
+- **Found by:** a developer (model), on 472 and 495 separate machines with two copies of each file.
 - **Symptom:** Restarts with "no worker can read a split of the input" or "a worker was lost before the input was listed", and then a wait for absent workers that were up.
 
 | Cause | Fix | Test |

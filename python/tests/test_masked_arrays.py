@@ -24,3 +24,8 @@ def test_a_masked_column_may_be_left_out():
 def test_a_masked_centroid_is_refused():
     with pytest.raises(stagger.StaggerError, match="masked"):
         stagger.define_assign("points.npy", centroids=POINTS)
+
+
+def test_a_list_of_masked_rows_is_refused():
+    with pytest.raises(stagger.StaggerError, match="masked"):
+        stagger.kmeans(list(POINTS), 2)

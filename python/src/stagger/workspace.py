@@ -90,8 +90,9 @@ class Workspace:
 
     def add_array(self, option: str, values: Any, description: str) -> None:
         with translate_conversion_errors(f"{description} must be a 2-D array of numbers"):
-            array = np.asarray(values)
-        check_not_masked(values, description)
+            masked_array = np.ma.asarray(values)
+        check_not_masked(masked_array, description)
+        array = np.asarray(masked_array)
         if array.ndim != 2 or array.dtype.kind not in "fiub":
             raise StaggerError(
                 "INVALID_INPUT",
