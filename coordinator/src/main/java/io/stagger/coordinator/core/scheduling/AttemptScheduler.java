@@ -212,11 +212,14 @@ final class AttemptScheduler {
         stage.getSource().hasEstimate()
             ? stage.getSource().getEstimate()
             : admission.getReservation(job);
+    boolean wasSuspended = admission.isSuspended(job);
     return monitor.proceedUnlessBlocked(job, aborter.updateWaitReason(job.getId()))
         && monitor.proceedUnlessBlocked(job, deferredFailures.updateWaitReason(job.getId()))
         && monitor.proceedUnlessBlocked(job, ExportOrder.findWaitReason(job, jobs.listActiveJobs()))
         && monitor.proceedUnlessBlocked(job, outOfMemory.updateWaitReason(stage, workers))
         && monitor.proceedUnlessBlocked(job, diskShortages.updateWaitReason(job, workers))
+        // A job whose suspension has just ended has no slot until the next reconciliation.
+        && (!wasSuspended || admission.isSuspended(job))
         && monitor.proceedUnlessBlocked(job, admission.findDiskWaitReason(stage, workers))
         && stage.listRequiredInputs().stream().allMatch(input -> aborter.checkReadable(job, input))
         && monitor.proceedUnlessBlocked(job, admission.reserveMemory(job, estimate, workers));

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Derives the {@link JobPhase} of each active job, and takes the action of that phase. */
 public final class JobScheduler {
@@ -80,12 +81,25 @@ public final class JobScheduler {
    * its running slot.
    */
   public List<String> listRunningJobIds() {
-    return jobs.listActiveJobs().stream()
-        .filter(job -> job.getState() == JobState.JOB_STATE_RUNNING && !JobTable.isAuxiliary(job))
-        .sorted(Comparator.comparing(admission::isSuspended))
+    return streamInSlotOrder(jobs.listActiveJobs())
+        .filter(job -> job.getState() == JobState.JOB_STATE_RUNNING)
         .limit(maxRunningJobs)
         .map(JobRecord::getId)
         .toList();
+  }
+
+  /**
+   * A job with a running attempt keeps its slot, and the other jobs take the free slots in
+   * submission order. Attempts are replicated, so a new leader, which knows no suspension,
+   * displaces none.
+   */
+  private Stream<JobRecord> streamInSlotOrder(List<JobRecord> activeJobs) {
+    return activeJobs.stream()
+        .filter(job -> !JobTable.isAuxiliary(job))
+        .sorted(
+            Comparator.comparing(admission::isSuspended)
+                .thenComparing(
+                    job -> JobStage.listStages(job).stream().noneMatch(JobStage::isRunning)));
   }
 
   public void handleReports(long incarnation, List<AttemptReport> reports) {
@@ -106,14 +120,18 @@ public final class JobScheduler {
       return;
     }
     List<WorkerInfo> responsive = sessions.listResponsive();
-    int earlierJobCount = 0;
     for (JobRecord job : activeJobs) {
       admission.getOutOfMemoryPolicy().recordRunningAttempts(job);
       admission.setAwaitsData(
           job,
           aborter.getRecomputations().awaitsOtherJob(job)
               || deferredFailures.awaitsAbsentHosts(job.getId()));
-      boolean isQueued = !JobTable.isAuxiliary(job) && !admission.isSuspended(job);
+    }
+    Map<String, Integer> queueIndexesByJob = new HashMap<>();
+    streamInSlotOrder(activeJobs)
+        .filter(job -> !admission.isSuspended(job))
+        .forEachOrdered(job -> queueIndexesByJob.put(job.getId(), queueIndexesByJob.size()));
+    for (JobRecord job : activeJobs) {
       if (job.getResultMayExceedDisk()
           && !admission.mayResultExceedDisk(job.getSpec(), job.getSource())) {
         term.proposeDecision(
@@ -123,7 +141,7 @@ public final class JobScheduler {
       if (!aborter.getRecomputations().tryCancel(job)) {
         List<WorkerInfo> selected = attempts.applyExclusions(job, responsive);
         monitor.recordSelection(job, responsive, selected);
-        advanceJob(job, selected, isQueued ? earlierJobCount++ : 0);
+        advanceJob(job, selected, queueIndexesByJob.getOrDefault(job.getId(), 0));
       }
     }
   }
@@ -159,7 +177,7 @@ public final class JobScheduler {
       case QUEUED -> {
         String reason = "queued behind " + earlierJobCount + " jobs";
         monitor.setWaitReason(job.getId(), reason);
-        // The job may have started while an earlier one was suspended, which now needs its memory.
+        // A job can resume while the start of another is in flight, so that both get one slot.
         JobStage.listStages(job).stream()
             .filter(JobStage::isRunning)
             .forEach(stage -> aborter.abortAttempt(stage, reason));
