@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SubmissionScenarioTest extends ShortageScenario {
@@ -30,6 +31,24 @@ class SubmissionScenarioTest extends ShortageScenario {
     var job = awaitEnd(submitJob(spec));
 
     assertThat(job.getFailure().getMessage()).contains(message);
+    assertThat(job.getAccepted()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "checkpoint-interval-millis",
+        "flushes-per-step",
+        "group-rounds",
+        "hops-per-step",
+        "reassignment"
+      })
+  void aGraphJobWithAnInvalidTuningValueIsNotAccepted(String switchName) {
+    startCluster(2, LARGE_MEMORY_BYTES);
+
+    var job = awaitEnd(submitJob(workload.createSpec().putTuning(switchName, "-1")));
+
+    assertThat(job.getFailure().getMessage()).contains(switchName);
     assertThat(job.getAccepted()).isFalse();
   }
 

@@ -47,8 +47,7 @@ final class CheckpointTimer {
     this.stepNanos = stepNanos;
     minIntervalNanos =
         TimeUnit.MILLISECONDS.toNanos(
-            TuningSwitches.parseCount(
-                switches, INTERVAL_SWITCH, DEFAULT_MIN_INTERVAL_MILLIS, 0, Integer.MAX_VALUE));
+            TuningSwitches.parseCheckpointIntervalMillis(switches, DEFAULT_MIN_INTERVAL_MILLIS));
     boolean isExplicit = switches.getInt(INTERVAL_SWITCH, -1) >= 0;
     minIntervalSteps = !isExplicit && mode == ExchangeMode.CHANGES ? DEFAULT_MIN_INTERVAL_STEPS : 0;
     ageShift = mode == ExchangeMode.TOTALS ? EXACT_AGE_SHIFT : 0;

@@ -128,7 +128,7 @@ final class Driver
             copies,
             checkpoints,
             onEvent);
-    int groupRounds = TuningSwitches.parseCount(switches, "group-rounds", 1, 1, 64);
+    int groupRounds = TuningSwitches.parseRepeatCount(switches, "group-rounds", 1);
     exchange =
         new Exchange(grid, job, loop, executor, links, board, inboxes, table, groupRounds, onEvent);
     tree = new ReportTree(grid, job, executor, links, this);

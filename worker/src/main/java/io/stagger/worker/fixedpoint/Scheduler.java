@@ -121,10 +121,9 @@ final class Scheduler {
     this.onTimer = onTimer;
     int divisor = blockBytesPerLink < MIN_BLOCK_BYTES_PER_LINK ? 2 : 1;
     flushesPerStep =
-        TuningSwitches.parseCount(
-            switches, "flushes-per-step", DEFAULT_FLUSHES_PER_STEP / divisor, 1, 64);
-    hopsPerStep =
-        TuningSwitches.parseCount(switches, "hops-per-step", DEFAULT_HOPS_PER_STEP, 1, 64);
+        TuningSwitches.parseRepeatCount(
+            switches, "flushes-per-step", DEFAULT_FLUSHES_PER_STEP / divisor);
+    hopsPerStep = TuningSwitches.parseRepeatCount(switches, "hops-per-step", DEFAULT_HOPS_PER_STEP);
 
     sparseTasks = new Throttle();
     urgentFlushes = new Throttle();

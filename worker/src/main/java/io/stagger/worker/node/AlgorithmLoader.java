@@ -13,6 +13,7 @@ import io.stagger.formats.ReadOptions;
 import io.stagger.transport.Attachments;
 import io.stagger.transport.proto.DatasetKind;
 import io.stagger.transport.proto.JobSpec;
+import io.stagger.worker.stage.TuningSwitches;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -66,6 +67,7 @@ final class AlgorithmLoader {
     checkInputKind(algorithm, spec);
     checkArgumentNames(algorithm, spec);
     if (algorithm instanceof LargeGraphAlgorithm graphAlgorithm) {
+      TuningSwitches.checkIterationSwitches(spec);
       ReadOptions options = ReadOptions.parse(spec.getInput().getOptionsMap());
       var placeholder =
           new LargeGraphSummary(

@@ -49,6 +49,25 @@ public final class TuningSwitches {
     return value;
   }
 
+  /** Rejects an invalid value of a switch that only the iteration of a graph job reads. */
+  public static void checkIterationSwitches(JobSpec spec) {
+    JobParameters switches = parse(spec);
+    for (String name : List.of("flushes-per-step", "group-rounds", "hops-per-step")) {
+      parseRepeatCount(switches, name, 1);
+    }
+    parseCheckpointIntervalMillis(switches, 0);
+    allowsReassignment(spec);
+  }
+
+  /** Returns the switch {@code name}, which counts repetitions within a step or round. */
+  public static int parseRepeatCount(JobParameters switches, String name, int defaultValue) {
+    return parseCount(switches, name, defaultValue, 1, 64);
+  }
+
+  public static int parseCheckpointIntervalMillis(JobParameters switches, int defaultMillis) {
+    return parseCount(switches, "checkpoint-interval-millis", defaultMillis, 0, Integer.MAX_VALUE);
+  }
+
   /** Returns whether the job runs with {@code --sync barrier}, which overrides the switches. */
   public static boolean usesBarrier(JobSpec spec) {
     return spec.getSyncMode() == SyncMode.SYNC_MODE_BARRIER;
