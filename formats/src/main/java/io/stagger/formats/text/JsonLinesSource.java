@@ -52,6 +52,10 @@ final class JsonLinesSource implements RowSource {
   private FileHead head;
   private LineBuffer lines;
   private @Nullable Set<String> selectedNames;
+
+  /** The names that only the schema has supplied. */
+  private List<String> omittedNames = List.of();
+
   private Map<String, @Nullable Object> row = Map.of();
   private long rowPosition;
 
@@ -102,6 +106,8 @@ final class JsonLinesSource implements RowSource {
     names = mergeKeys(sampleRows);
     InputSchema schema = options.schema();
     if (schema != null && schema.head().listNames().containsAll(names)) {
+      omittedNames =
+          schema.head().listNames().stream().filter(name -> !names.contains(name)).toList();
       names = schema.head().listNames();
     }
     head =
@@ -227,6 +233,7 @@ final class JsonLinesSource implements RowSource {
   @Override
   public void selectColumns(List<Integer> columns) {
     selectedNames = columns.stream().map(names::get).collect(Collectors.toSet());
+    omittedNames = omittedNames.stream().filter(selectedNames::contains).toList();
     lines.declareSequentialRange();
   }
 
@@ -267,8 +274,13 @@ final class JsonLinesSource implements RowSource {
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
-      if (selectedNames == null || selectedNames.contains(name)) {
+      if (selectedNames == null) {
         values.put(name, readValue(parser));
+        continue;
+      }
+      String columnName = omittedNames.isEmpty() ? name : resolveKey(name, values.keySet());
+      if (selectedNames.contains(columnName)) {
+        values.put(columnName, readValue(parser));
       } else {
         parser.skipChildren();
       }
@@ -277,6 +289,20 @@ final class JsonLinesSource implements RowSource {
       throw new JsonParseException(parser, "a further value follows it");
     }
     return values;
+  }
+
+  /** Skipping an unknown {@code key} could drop the values of an omitted column. */
+  private String resolveKey(String key, Set<String> earlierNames) {
+    List<String> matches =
+        names.contains(key)
+            ? List.of(key)
+            : omittedNames.stream().filter(key::equalsIgnoreCase).toList();
+    if (matches.size() != 1 || earlierNames.contains(matches.getFirst())) {
+      throw createRowError(
+          "the key '%.120s' may be another name for %s, which the file's first rows omit; use the same keys in all files"
+              .formatted(key, omittedNames));
+    }
+    return matches.getFirst();
   }
 
   private static @Nullable Object readValue(JsonParser parser) throws IOException {

@@ -70,6 +70,22 @@ class JsonLinesTest {
     }
   }
 
+  @Test
+  void anOmittedKeyWithAnotherSpellingAfterTheSearchIsNotDropped() {
+    String links = "{'url':'b','links':['c']}\n";
+    String leaves = ("{'url':'z'}" + " ".repeat(1000) + "\n").repeat(4200);
+    ReadOptions options = ReadOptions.parse(Map.of());
+
+    List<InputFile> shards = createShards(List.of(links, leaves + "{'url':'a','Links':['b']}\n"));
+    assertThat(readEdges(shards, RowShape.EDGE, options, 1 << 22)).containsExactly("b|c", "a|b");
+    for (String keys :
+        List.of("'link':['b']", "'links':['b'],'Links':['c']", "'Links':['b'],'links':['c']")) {
+      List<InputFile> files = createShards(List.of(links, leaves + "{'url':'a'," + keys + "}\n"));
+      assertThatThrownBy(() -> readEdges(files, RowShape.EDGE, options, 1 << 22))
+          .hasMessageContaining("may be another name for [links]");
+    }
+  }
+
   private static List<InputFile> createShards(List<String> texts) {
     return IntStream.range(0, texts.size())
         .mapToObj(index ->
