@@ -1,6 +1,7 @@
 package io.stagger.formats.location;
 
 import io.stagger.api.StaggerException;
+import io.stagger.formats.file.Compression;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.store.FileStore;
 import io.stagger.formats.store.NameFilter;
@@ -35,7 +36,12 @@ final class TransactionLogs {
   private static final Pattern NAME_WITH_UUID =
       Pattern.compile(".*\\p{XDigit}{8}-\\p{XDigit}{4}[^/]*");
 
-  private static final Pattern NAME_WITHOUT_SUFFIX = Pattern.compile(".*/[^/.]*");
+  /** All but the last suffix of a name, and the digits of that, which may be a part's number. */
+  private static final Pattern STEM_AND_DIGITS = Pattern.compile("^.*/[^/.]*$|^.*\\.|\\d");
+
+  /** A name that states another format needs no request. */
+  private static final Pattern OTHER_FORMAT_NAME =
+      Pattern.compile(".*\\.(csv|tsv|txt|jsonl?|ndjson|npy)");
 
   /** Hadoop's writers add it to a plain directory, and Delta Lake does not. */
   private static final String SUCCESS_NAME = "_SUCCESS";
@@ -98,19 +104,22 @@ final class TransactionLogs {
         : findPossibleTable(store, parquetNames, deniedDirectories);
   }
 
-  /** Hive and Trino write no suffix, so the first such file of each directory is read. */
+  /** Parquet may have any suffix or none, so the first file with each in a directory is read. */
   private static Set<String> findParquetNames(List<InputFile> files) throws IOException {
     Set<String> names = new ConcurrentSkipListSet<>();
-    Map<String, InputFile> samplesByDirectory = new HashMap<>();
+    Map<List<String>, InputFile> samplesByDirectoryAndSuffix = new HashMap<>();
     for (InputFile file : files) {
       if (file.name().endsWith(".parquet")) {
         names.add(file.name());
-      } else if (file.size() > 0 && NAME_WITHOUT_SUFFIX.matcher(file.name()).matches()) {
-        samplesByDirectory.putIfAbsent(removePartitions(file.name()), file);
+      } else if (file.size() > 0
+          && !OTHER_FORMAT_NAME.matcher(Compression.removeSuffix(file.name())).matches()) {
+        String suffix = STEM_AND_DIGITS.matcher(file.name()).replaceAll("");
+        samplesByDirectoryAndSuffix.putIfAbsent(
+            List.of(removePartitions(file.name()), suffix), file);
       }
     }
     StoreRequest.sendConcurrently(
-        List.copyOf(samplesByDirectory.values()),
+        List.copyOf(samplesByDirectoryAndSuffix.values()),
         file -> {
           if (TableFooter.startsLikeParquet(file)) {
             names.add(file.name());

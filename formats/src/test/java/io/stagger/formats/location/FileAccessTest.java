@@ -209,6 +209,18 @@ class FileAccessTest {
     assertThat(listNames("table/data/day=1/a.parquet")).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"b.parq", "b.pq", "b.parquet.gzip", "b.PARQUET", "b.0001"})
+  void refusesAPartitionOfAConvertedTableWithAnySuffix(String name) throws IOException {
+    Files.createDirectories(root.resolve("table/_delta_log"));
+    Path partition = Files.createDirectories(root.resolve("table/day=1"));
+    Files.writeString(partition.resolve("a.edges"), "1\t2\n");
+    assertThat(listNames("table/day=1")).hasSize(1);
+
+    Files.writeString(partition.resolve(name), "PAR1 rows");
+    assertThatThrownBy(() -> listNames("table/day=1")).hasMessageContaining("transaction log");
+  }
+
   /** Hive names its Parquet files so, and a conversion to Delta Lake keeps them. */
   @Test
   void refusesAPartitionOfAConvertedTableWhoseFilesHaveNoSuffix() throws IOException {
