@@ -11,6 +11,7 @@ import io.stagger.formats.ColumnSelection;
 import io.stagger.formats.FileHead;
 import io.stagger.formats.InputSchema;
 import io.stagger.formats.ReadOptions;
+import io.stagger.formats.file.Compression;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.InputProtection;
@@ -182,6 +183,7 @@ public final class InitialCentroids {
                   FileAccess.resolveRealPath(arrayName).toString(),
                   FileAccess.resolveLocation(Path.of(""), arrayName));
       return names.stream()
+          .map(Compression::removeSuffix)
           .map(OUTPUT_ARRAY::matcher)
           .filter(Matcher::matches)
           .flatMap(array -> JobFile.findJob(array.group(1)).stream())

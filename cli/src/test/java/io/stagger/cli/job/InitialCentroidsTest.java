@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,8 +58,12 @@ class InitialCentroidsTest {
         Files.write(
             output.resolve("centroids.npy"), array.put(header).putFloat(1).putFloat(2).array());
     Path link = Files.createSymbolicLink(directory.resolve("latest.npy"), centroids);
+    Path compressed = output.resolve("centroids.npy.gz");
+    try (var stream = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+      Files.copy(centroids, stream);
+    }
 
-    for (Path location : List.of(centroids, link)) {
+    for (Path location : List.of(centroids, link, compressed)) {
       assertThat(
               InitialCentroids.readCentroids(
                       location.toString(), writePoints("yx", "y,x"), Map.of(), sideOptions)
