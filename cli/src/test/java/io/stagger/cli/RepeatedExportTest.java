@@ -128,6 +128,30 @@ class RepeatedExportTest {
     runOnCluster(command).requireSuccess();
   }
 
+  @ParameterizedTest
+  @CsvSource({"top.tsv"})
+  void anOutputOnTheWorkersIsKeptOnlyWithAllItsFiles(String fileName) throws IOException {
+    Files.writeString(
+        directory.resolve("files.toml"),
+        """
+        [pagerank]
+        input = 'edges.csv'
+        top = 2
+        output = 'without-%s'
+        output-on-workers = true
+        """
+            .formatted(fileName));
+    String command = "run @files.toml --run-id 1";
+    JsonNode jobId = runOnCluster(command).requireSuccess().findValue("id");
+    runOnCluster("job delete " + jobId.asText()).requireSuccess();
+    assertThat(runOnCluster(command).requireSuccess().findValue("id")).isEqualTo(jobId);
+    Path file = directory.resolve("without-" + fileName).resolve(fileName);
+    Files.delete(file);
+
+    runOnCluster(command).requireSuccess();
+    assertThat(file).exists();
+  }
+
   @Test
   void chainedNightsAreKeptAfterTheirJobsAreDeleted() throws IOException {
     Files.writeString(

@@ -2,15 +2,12 @@ package io.stagger.cli.job;
 
 import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
-import io.stagger.client.JobInput;
 import io.stagger.client.JobOutput;
 import io.stagger.client.JobRequest;
 import io.stagger.client.RecordedOutput;
 import io.stagger.client.StaggerClient;
-import io.stagger.client.UploadMode;
 import io.stagger.client.model.JobState;
 import io.stagger.client.model.JobStatus;
-import io.stagger.formats.location.Evidence;
 import java.io.IOException;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -171,24 +168,7 @@ record RunStep(
             .map(recorded -> recorded.record().job())
             .filter(recordedJob -> recordedJob.id().equals(job.id()))
             .isPresent()
-        && hasAllParts(client, output);
-  }
-
-  /** Returns whether the hosts that answer have every part of {@code output} on the workers. */
-  private static boolean hasAllParts(StaggerClient client, JobOutput output) {
-    JobInput parts = JobInput.of(JobFile.resolveName(output.location(), "*/part-*"));
-    try {
-      return client
-          .listInput(parts, RunKey.listAllHosts(client), List.of(), UploadMode.NEVER, null)
-          .map(listing -> listing.getStringMap(Evidence.FIELD_NAME).get("input"))
-          .filter(Evidence.OUTPUT_PARTS.getLabel()::equals)
-          .isPresent();
-    } catch (StaggerException e) {
-      if (e.getCode() == ErrorCode.INVALID_INPUT || e.getCode() == ErrorCode.REFUSED) {
-        return false;
-      }
-      throw e;
-    }
+        && OutputFiles.hasAllFiles(client, output);
   }
 
   private Optional<JobStatus> findOutputJob(JobOutput output) {
