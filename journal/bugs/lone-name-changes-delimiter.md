@@ -5,7 +5,7 @@
 - **Cause:** The delimiter that splits the most lines won, but a line without targets needs none. Each file chose its own.
 - **Fix:** Unless all fields are integers, a preferred delimiter stands if it is a tab, a comma in a `.csv` file, or splits most lines. The lone line is then an error that names `--delimiter`. All files with string ids need the schema's delimiter, and a file without targets defines the schema last.
 - **Cost:** String ids with both tabs and spaces as delimiters, shards with different ones, and titles with spaces between them and a comma in most lines need `--delimiter`.
-- **Remains:** If most lines are lone names with spaces, in a file with punctuation that its name does not state, the spaces win. Titles such as `Paris,_Texas` between spaces have that form.
+- **Later:** A majority of lone names still outvoted punctuation. [That is now refused](lone-names-outvote-punctuation.md).
 - **Test:** `AdjacencyDelimiterTest` failed before.
 
 The same tester found that any one-word comment in an adjacency list was refused as LGL, even with `--comments true`. That reader had copied only a part of the check; both now use `LglSections`.

@@ -14,6 +14,7 @@ import io.stagger.formats.row.RowSource;
 import io.stagger.formats.row.RowValues;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -33,6 +34,7 @@ final class AdjacencyListSource implements RowSource {
   private final FileHead head;
   private final LineBuffer lines;
   private final Fields fields;
+  private final List<Delimiter> preferredDelimiters;
   private long rowPosition;
 
   AdjacencyListSource(OpenSplit split, ReadOptions options) {
@@ -72,6 +74,7 @@ final class AdjacencyListSource implements RowSource {
             split.getStart(),
             split.getEnd());
     fields = new Fields(dialect);
+    preferredDelimiters = listPreferredDelimiters(dialect.delimiter());
   }
 
   /** A line without targets may have any delimiter in its id, so it must not outvote the others. */
@@ -83,12 +86,15 @@ final class AdjacencyListSource implements RowSource {
                 row -> IntStream.range(0, row.getTrimmedCount()).allMatch(row::parseInteger))) {
       return detected;
     }
-    return Stream.of(Delimiter.values())
-        .takeWhile(delimiter -> delimiter != detected.delimiter())
+    return listPreferredDelimiters(detected.delimiter()).stream()
         .map(delimiter -> new Dialect(delimiter, detected.quoting(), false))
         .filter(dialect -> mayDelimitRows(split, dialect.delimiter(), sample.splitRows(dialect)))
         .findFirst()
         .orElse(detected);
+  }
+
+  private static List<Delimiter> listPreferredDelimiters(Delimiter detected) {
+    return Stream.of(Delimiter.values()).takeWhile(delimiter -> delimiter != detected).toList();
   }
 
   /**
@@ -212,6 +218,7 @@ final class AdjacencyListSource implements RowSource {
           throw createRowError("the rows above are malformed, so the delimiter is unknown");
         }
         checkLoneSource();
+        checkNoPreferredDelimiter();
         return true;
       }
     }
@@ -231,6 +238,51 @@ final class AdjacencyListSource implements RowSource {
           "the line %s may have another delimiter than the first lines; use one delimiter, and pass %s if an id contains another"
               .formatted(fields.quoteField(0), options.formatOption("delimiter", "NAME")));
     }
+  }
+
+  /**
+   * Lines without targets may have decided the delimiter, and then the real one is in an id. A row
+   * of only URLs is no such line.
+   */
+  private void checkNoPreferredDelimiter() {
+    InputSchema schema = options.schema();
+    if (options.delimiter() != null || schema == null || schema.idType() != IdType.STRING) {
+      return;
+    }
+    for (int field = 0; field < fields.getCount(); field++) {
+      Delimiter preferred = fields.isQuoted(field) ? null : findPreferredDelimiter(field);
+      if (preferred == null) {
+        continue;
+      }
+      if (fields.listTexts().stream().allMatch(id -> id.isEmpty() || id.contains("://"))) {
+        return;
+      }
+      throw createRowError(
+          "the id %s has another delimiter, with which the lines without it are single ids; pass %s if it is the file's delimiter, or else %s"
+              .formatted(
+                  fields.quoteField(field),
+                  formatDelimiterOption(preferred),
+                  formatDelimiterOption(fields.getDelimiter())));
+    }
+  }
+
+  /** Returns a delimiter in {@code field} that detection prefers to the file's, if there is one. */
+  private @Nullable Delimiter findPreferredDelimiter(int field) {
+    byte[] bytes = fields.getBytes();
+    int end = fields.getStart(field) + fields.getLength(field);
+    for (Delimiter delimiter : preferredDelimiters) {
+      for (int index = fields.getStart(field); index < end; index++) {
+        if (bytes[index] == delimiter.getCharacter()) {
+          return delimiter;
+        }
+      }
+    }
+    return null;
+  }
+
+  private String formatDelimiterOption(Delimiter delimiter) {
+    return options.formatOption(
+        "delimiter", delimiter.name().toLowerCase(Locale.ROOT).replace('_', '-'));
   }
 
   private void checkComment(String comment) {

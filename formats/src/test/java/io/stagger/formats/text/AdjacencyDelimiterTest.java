@@ -51,6 +51,27 @@ class AdjacencyDelimiterTest {
         .hasMessageContaining("--delimiter");
   }
 
+  @ParameterizedTest
+  @CsvSource({".csv, ;, semicolon, 1", ".txt, ',', comma, 1", ".txt, |, pipe, 1000"})
+  void aMajorityOfLoneNamesDoesNotOutvotePunctuation(
+      String suffix, String delimiter, String name, int repeatCount) {
+    List<String> shards = List.of(LONE_NAMES.repeat(repeatCount) + NAMES.replace("@", delimiter));
+
+    assertThatThrownBy(() -> readEdges(suffix, shards, Map.of("ids", "string")))
+        .hasMessageContaining("--delimiter " + name);
+    assertThat(readEdges(suffix, shards, Map.of("delimiter", name))).hasSize(3);
+  }
+
+  @Test
+  void punctuationInAnIdNeedsNoOptionIfItIsQuotedOrAmongUrls() {
+    for (String text :
+        List.of(
+            "ann bob\nbob eve\neve \"Paris,_Texas\"\n",
+            "http://a,http://b\nhttp://b,http://c\nhttp://c,http://a;x=1\n")) {
+      assertThat(readEdges(".txt", List.of(text), Map.of("ids", "string"))).hasSize(3);
+    }
+  }
+
   @Test
   void theEndOfFileMarkOfDosIsNoVertex() {
     assertThatThrownBy(() -> readEdges(".txt", List.of("ann bob\r\nbob ann\r\n\u001A"), Map.of()))
