@@ -427,6 +427,35 @@ class RepeatedCommandTest {
     runOnCluster("run @legacy.toml --run-id 2").requireError(2, "already exists");
   }
 
+  @Test
+  void runRecognizesTheUploadFingerprintOfReleaseA15f75d7() throws Exception {
+    Path edges = Files.copy(directory.resolve("edges.csv"), directory.resolve("old-upload.csv"));
+    Path output = directory.resolve("old-upload");
+    Files.writeString(
+        directory.resolve("old-upload.toml"),
+        "[wcc]\ninput = 'old-upload.csv'\noutput = 'old-upload'\nupload = 'always'");
+    String command = "run @old-upload.toml --run-id 1";
+    JsonNode jobId = runAndDeleteJob(command).findValue("id");
+    List<Object> parts =
+        List.of(
+            "1",
+            List.of("wcc", "--input=" + edges, "--output=" + output, "--upload=always"),
+            "{}",
+            describeFile(edges));
+    byte[] digest = MessageDigest.getInstance("SHA-256").digest(parts.toString().getBytes(UTF_8));
+    File jobFile = output.resolve("job.json").toFile();
+    ObjectMapper mapper = new ObjectMapper();
+    ObjectNode job = (ObjectNode) mapper.readTree(jobFile);
+    // The key has the modification times, which differ after an input was exported again.
+    job.put("idempotencyKey", "run/wcc/v2-%s/1".formatted("0".repeat(24)));
+    job.putObject("fingerprints").put("runOptions", HexFormat.of().formatHex(digest, 0, 12));
+    mapper.writeValue(jobFile, job);
+
+    assertThat(runOnCluster(command).requireSuccess().findValue("id")).isEqualTo(jobId);
+    Files.writeString(edges, "src,dst\n7,8\n");
+    runOnCluster(command).requireError(2, "already exists");
+  }
+
   private static List<Object> describeFile(Path path) {
     FileAccess files = FileAccess.createUnrestricted();
     InputFile file = files.listFiles(path.toString()).getFirst();

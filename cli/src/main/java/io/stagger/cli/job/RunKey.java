@@ -9,6 +9,7 @@ import io.stagger.client.UploadMode;
 import io.stagger.client.model.ClusterStatus;
 import io.stagger.client.model.JobStatus;
 import io.stagger.formats.file.InputFile;
+import io.stagger.formats.location.ChecksumDirectories;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.location.InputVersion;
 import io.stagger.worker.input.InputVersions;
@@ -16,12 +17,15 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +54,7 @@ final class RunKey {
   private final boolean listsOnWorkers;
   private final Map<String, Optional<JobStatus>> listingsByLocation = new HashMap<>();
   private final Map<String, String> versionFingerprints = new HashMap<>();
-  private boolean uploadsInput;
+  private final Set<String> uploadedLocations = new HashSet<>();
 
   RunKey(
       RunStep step,
@@ -78,12 +82,15 @@ final class RunKey {
     if (knownKeys.stream().anyMatch(known -> known.startsWith(key))) {
       return key;
     }
-    Map<String, String> fingerprints = computeVersions();
+    Map<String, String> versions = computeVersions();
     for (JobStatus job : knownJobs.reversed()) {
       String known = job.idempotencyKey();
-      if (known.startsWith(prefix + VERSION)
-          && matchesFingerprints(job, fingerprints)
-          && !hasImportedOtherFiles(job)) {
+      if (!known.startsWith(prefix + VERSION)) {
+        continue;
+      }
+      Map<String, String> fingerprints =
+          lacksUploadVersions(job) ? computeLegacyVersions() : versions;
+      if (matchesFingerprints(job, fingerprints) && !hasImportedOtherFiles(job, fingerprints)) {
         return known.substring(0, key.length());
       }
     }
@@ -106,7 +113,7 @@ final class RunKey {
   /** Returns what a job must store for {@link #selectKey} to find it from other copies. */
   Map<String, String> computeFingerprints() throws NoSuchAlgorithmException {
     Map<String, String> fingerprints = computeVersions();
-    if (uploadsInput) {
+    if (uploadedLocations.contains(step.command().input)) {
       fingerprints.put(UPLOAD_FINGERPRINT, "true");
     }
     return fingerprints;
@@ -116,6 +123,25 @@ final class RunKey {
     Map<String, String> fingerprints = new HashMap<>();
     fingerprints.put(OPTIONS_FINGERPRINT, computeDigest(listParts(false)));
     fingerprints.putAll(versionFingerprints);
+    return fingerprints;
+  }
+
+  private boolean lacksUploadVersions(JobStatus job) {
+    return uploadedLocations.stream()
+        .anyMatch(location ->
+            !job.getStringMap("fingerprints").containsKey(VERSION_FINGERPRINT_PREFIX + location));
+  }
+
+  /** Release a15f75d7 has the uploaded files in the digest of the options, and no version. */
+  private Map<String, String> computeLegacyVersions() throws NoSuchAlgorithmException {
+    List<Object> parts = listParts(false);
+    Map<String, String> fingerprints = new HashMap<>(versionFingerprints);
+    for (String location : uploadedLocations) {
+      fingerprints.remove(VERSION_FINGERPRINT_PREFIX + location);
+      Collections.replaceAll(
+          parts, List.of(location), describeFiles(location, listRewrittenOutputs()));
+    }
+    fingerprints.put(OPTIONS_FINGERPRINT, computeDigest(parts));
     return fingerprints;
   }
 
@@ -129,9 +155,9 @@ final class RunKey {
   }
 
   /** Another command may have replaced an output between the listing of a job and its import. */
-  private boolean hasImportedOtherFiles(JobStatus job) {
+  private boolean hasImportedOtherFiles(JobStatus job, Map<String, String> fingerprints) {
     String imported = job.getStringMap(InputVersion.FIELD_NAME).get("input");
-    String listed = versionFingerprints.get(VERSION_FINGERPRINT_PREFIX + step.command().input);
+    String listed = fingerprints.get(VERSION_FINGERPRINT_PREFIX + step.command().input);
     // The version of an import identifies uploaded files by their blocks.
     return imported != null
         && !job.getStringMap("fingerprints").containsKey(UPLOAD_FINGERPRINT)
@@ -185,8 +211,8 @@ final class RunKey {
             VERSION_FINGERPRINT_PREFIX + location,
             InputVersions.computeLocalVersion(location, listRewrittenOutputs()).formatText());
       }
-      uploadsInput |= location.equals(step.command().input);
-      return includesListing ? describeFiles(location) : List.of(location);
+      uploadedLocations.add(location);
+      return includesListing ? describeFiles(location, List.of()) : List.of(location);
     }
     long digest = StaggerClient.getInputDigest(listing).orElseThrow();
     versionFingerprints.put(
@@ -202,7 +228,7 @@ final class RunKey {
     List<Object> parts = listOptionParts();
     listArgumentLocations().stream()
         .filter(location -> !isInOwnOutput(location))
-        .forEach(location -> parts.add(describeFiles(location)));
+        .forEach(location -> parts.add(describeFiles(location, List.of())));
     if (listsOnWorkers) {
       List<String> allHosts = listAllHosts(client);
       request.listInputs().stream()
@@ -301,13 +327,18 @@ final class RunKey {
     return (location + "/").startsWith(JobFile.resolveName(output, ""));
   }
 
-  private static List<Object> describeFiles(String location) {
+  private static List<Object> describeFiles(String location, List<String> rewrittenOutputs) {
+    var checksumDirectories = new ChecksumDirectories(rewrittenOutputs);
     FileAccess files = FileAccess.createUnrestricted();
     List<Object> parts = new ArrayList<>();
     if (files.isVisible(location)) {
-      for (InputFile file : files.listFiles(location)) {
-        parts.addAll(
-            List.of(file.name(), file.size(), file.fingerprint(), files.getModifiedNanos(file)));
+      List<InputFile> listed = new ArrayList<>(files.listFiles(location));
+      checksumDirectories.removeJobFiles(location, listed);
+      for (InputFile file : listed) {
+        parts.addAll(List.of(file.name(), file.size(), file.fingerprint()));
+        checksumDirectories
+            .findChecksum(file)
+            .ifPresentOrElse(parts::add, () -> parts.add(files.getModifiedNanos(file)));
       }
     }
     return parts;
