@@ -7,7 +7,9 @@ import io.stagger.formats.file.SourceInputStream;
 import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.store.StagingArea;
 import io.stagger.formats.store.TargetState;
+import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -218,6 +220,12 @@ public final class StagedOutput implements AutoCloseable {
   /** Reads the {@link #JOB_FILE} of the output at {@code location}. */
   public static byte[] readJobFile(FileAccess files, String location) throws IOException {
     String name = location.replaceFirst("/*$", "") + "/" + JOB_FILE;
+    if (!FileAccess.isS3Location(name) && files.isVisible(name) && new File(name).isFile()) {
+      // An export may replace the file between a listing and a read, so it is opened only once.
+      try (InputStream content = Files.newInputStream(Path.of(name))) {
+        return content.readNBytes(TargetState.MAX_FILE_BYTES);
+      }
+    }
     InputFile file =
         files.listFiles(name).stream().findFirst().orElseThrow(() -> new NoSuchFileException(name));
     try (ByteSource source = file.opener().open()) {

@@ -17,18 +17,48 @@ import io.stagger.formats.npy.NpyArray;
 import io.stagger.formats.store.PendingFile;
 import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StagedOutputTest {
   @TempDir Path directory;
+
+  @Test
+  void readsAWholeJobFileWhileItIsReplaced() throws IOException {
+    List<String> versions = List.of("short", "other", "a longer version");
+    Path jobFile = Files.writeString(directory.resolve("job.json"), versions.getFirst());
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(() -> {
+          try {
+            for (int index = 0; index < 300; index++) {
+              Path next = directory.resolve("next");
+              Files.writeString(next, versions.get(index % versions.size()));
+              Files.move(next, jobFile, StandardCopyOption.ATOMIC_MOVE);
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+
+    try {
+      do {
+        byte[] json = StagedOutput.readJobFile(FileAccess.createUnrestricted(), directory + "/");
+        assertThat(new String(json, UTF_8)).isIn(versions);
+      } while (!writer.isDone());
+    } finally {
+      writer.join();
+    }
+  }
 
   @Test
   void everyDoubleAndIdRoundTripsThroughText() throws IOException {
