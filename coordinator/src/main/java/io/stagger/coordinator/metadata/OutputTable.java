@@ -33,6 +33,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -589,17 +590,30 @@ public final class OutputTable {
           .limit(MAX_LINKED_OUTPUT_COUNT)
           .forEach(output -> assignment.addEarlierTargets(describeTarget(output)));
       findRecordOfExport(assignment.getJobId())
-          .filter(_ ->
-              BlockTable.listBlockIds(assignment.getSource()).stream()
-                  .anyMatch(state.getBlocks()::isLost))
-          .ifPresent(output ->
-              assignment.setPreparedOutput(
-                  output.toBuilder().clearJobJson().clearCentroids().clearFallback()));
+          .ifPresent(output -> addOwnRecord(assignment, output));
     }
     if (assignment.getAbsentHostsCount() > 0) {
       pathHashes.stream()
           .filter(pathHash -> catalog.getOutput(pathHash).getGeneration() == 0)
           .forEach(assignment::addOutputPathHashes);
+    }
+  }
+
+  /** The lost history may have completed a restored export, so it writes again only if it must. */
+  private void addOwnRecord(StageAssignment.Builder assignment, PublishedOutput output) {
+    assignment
+        .getRecordedTargetBuilder()
+        .setRealPath(output.getRealPath())
+        .putAllRealPathsByHost(output.getRealPathsByHostMap())
+        .addAllAbsentHosts(output.getAbsentHostsList());
+    Set<String> hosts =
+        assignment.getMembersList().stream().map(WorkerInfo::getHost).collect(Collectors.toSet());
+    if ((state.getRestore().isBeforeFirstEntry(output.getGeneration())
+            && hosts.containsAll(output.getPartHostsList()))
+        || BlockTable.listBlockIds(assignment.getSource()).stream()
+            .anyMatch(state.getBlocks()::isLost)) {
+      assignment.setPreparedOutput(
+          output.toBuilder().clearJobJson().clearCentroids().clearFallback());
     }
   }
 

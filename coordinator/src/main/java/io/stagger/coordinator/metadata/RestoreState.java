@@ -59,6 +59,11 @@ public final class RestoreState {
     return firstScope > 0 && generation >= firstScope;
   }
 
+  /** Returns whether there was a restore, and {@code generation} was taken before it. */
+  boolean isBeforeFirstEntry(long generation) {
+    return generation < firstScope;
+  }
+
   public boolean containsDeclaredId(long restoreId) {
     return declaredIds.contains(restoreId);
   }

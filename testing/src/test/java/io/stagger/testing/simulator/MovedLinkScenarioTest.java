@@ -8,6 +8,10 @@ import io.stagger.api.ErrorCode;
 import io.stagger.api.StaggerException;
 import io.stagger.coordinator.core.OutputQuery;
 import io.stagger.coordinator.metadata.OutputCatalog.Match;
+import io.stagger.coordinator.proto.LogEntry;
+import io.stagger.testing.simulator.SimulatedConsensus.Backup;
+import io.stagger.transport.proto.PublicationAttempt;
+import io.stagger.transport.proto.PublishedOutput;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -277,6 +281,60 @@ class MovedLinkScenarioTest extends OutputScenario {
 
     assertThat(findRecord(FIRST_OUTPUT).orElseThrow().getGeneration()).isEqualTo(generation);
     assertThat(findRecord(LINKED_OUTPUT).orElseThrow().getGeneration()).isEqualTo(lastGeneration);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredExportDoesNotFollowALinkThatWasMovedBack(boolean isHostRemoved) throws IOException {
+    long firstGeneration = readGeneration(0, FIRST_OUTPUT);
+    setLink("night-2");
+    long generation = exportCentroids(LINKED_OUTPUT);
+    Backup backup = takeBackupAtLastRecord();
+    setLink("night-1");
+
+    if (isHostRemoved) {
+      restoreBackup(backup, 0, 1);
+      removeWorkers(2);
+    } else {
+      restoreBackup(backup, 0, 1, 2);
+    }
+    simulator.runFor(Duration.ofMinutes(3));
+
+    assertThat(readGeneration(0, FIRST_OUTPUT)).isEqualTo(firstGeneration);
+    PublishedOutput second = findRecord("night-2/out").orElseThrow();
+    assertThat(readGeneration(0, "night-2/out")).isEqualTo(second.getGeneration());
+    assertThat(second.getAttemptsList()).allMatch(PublicationAttempt::getHasEnded);
+    assertThat(second.getGeneration() > generation).isEqualTo(isHostRemoved);
+  }
+
+  @Test
+  void aRestoredExportKeepsANightThatWasRenamedToItsPath() throws IOException {
+    long firstGeneration = readGeneration(0, FIRST_OUTPUT);
+    setLink("night-2");
+    exportCentroids(LINKED_OUTPUT);
+    Backup backup = takeBackupAtLastRecord();
+    for (int host = 0; host < 3; host++) {
+      movePath(host, "night-2", "withdrawn");
+      movePath(host, "night-1", "night-2");
+    }
+
+    restoreBackup(backup, 0, 1, 2);
+    simulator.runFor(Duration.ofMinutes(3));
+
+    assertThat(readGeneration(0, LINKED_OUTPUT)).isEqualTo(firstGeneration);
+    assertThat(findRecord("night-2/out").orElseThrow().getAttemptsList())
+        .allMatch(PublicationAttempt::getHasEnded);
+  }
+
+  /** Returns the log up to the commit that has recorded the last export. */
+  private Backup takeBackupAtLastRecord() {
+    Backup latest = cluster.getConsensus().takeBackup();
+    List<LogEntry> entries = latest.entries().stream().map(LogInvariants::parseEntry).toList();
+    int index = entries.size() - 1;
+    while (!entries.get(index).getCommit().getRequest().getManifest().getConfirmsOutput()) {
+      index--;
+    }
+    return new Backup(latest.entries().subList(0, index + 1), latest.term());
   }
 
   /** The order decides which locations a worker forgets, and a restart repeats every record. */

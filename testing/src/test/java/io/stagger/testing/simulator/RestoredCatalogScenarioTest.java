@@ -168,8 +168,6 @@ class RestoredCatalogScenarioTest extends RestoreScenario {
       if (entries.subList(0, endIndex).stream()
           .anyMatch(entry -> entry.getCommit().getRequest().getManifest().getConfirmsOutput())) {
         assertThat(awaitEnd(exportId).getState()).isEqualTo(JobState.JOB_STATE_COMPLETE);
-        assertThat(readGeneration(0)).isGreaterThanOrEqualTo(generation);
-        generation = readGeneration(0);
       } else {
         assertThat(awaitEnd(exportId).getFailure().getMessage()).contains("rolled back");
       }

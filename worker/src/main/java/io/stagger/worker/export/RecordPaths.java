@@ -1,10 +1,14 @@
 package io.stagger.worker.export;
 
+import io.stagger.formats.location.FileAccess;
 import io.stagger.formats.output.OutputGenerations;
 import io.stagger.transport.proto.PublishedOutput;
 import io.stagger.transport.proto.StageAssignment;
 import io.stagger.transport.proto.WorkerInfo;
 import io.stagger.worker.input.WorkerTree;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -73,6 +77,24 @@ record RecordPaths(String realPath, Map<String, String> realPathsByHost) {
             .findFirst()
             .orElse(hosts.get(WorkerTree.ROOT));
     return Objects.requireNonNull(memberPaths.get(decidingHost));
+  }
+
+  /**
+   * Returns the real path that {@code host} has in the export's own record, since a link may have
+   * moved. Returns the export's location if no record binds that host. Blocks.
+   */
+  static String resolveExportLocation(StageAssignment assignment, String host) throws IOException {
+    String location = assignment.getSpec().getExport().getLocation();
+    PublishedOutput target = assignment.getRecordedTarget();
+    String realPath = target.getRealPathsByHostOrDefault(host, target.getRealPath());
+    // A host without the parent directory has joined since, or has replaced its disk.
+    boolean isBound =
+        !realPath.isEmpty()
+            && !target.getAbsentHostsList().contains(host)
+            && Files.isDirectory(Path.of(realPath).resolveSibling(""));
+    return isBound && !FileAccess.resolveRealPath(location).toString().equals(realPath)
+        ? realPath
+        : location;
   }
 
   long computePathHash() {

@@ -20,8 +20,8 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Completes a recorded export whose result is lost. The first worker of each host renames the
- * directory that {@link PublishingExportStage} has prepared there.
+ * Completes a recorded export whose result is lost, or whose record precedes a restore. The first
+ * worker of each host renames the directory that {@link PublishingExportStage} has prepared there.
  */
 final class RenamingExportStage extends RuntimeStage {
   private final StageAssignment assignment;
@@ -60,28 +60,28 @@ final class RenamingExportStage extends RuntimeStage {
   }
 
   private PublishedOutput renameDirectory(String host) throws IOException {
-    String location = output.getLocation();
+    String location = RecordPaths.resolveExportLocation(assignment, host);
     long generation = output.getGeneration();
     var attempt =
         new RetainedOutputs.Attempt(assignment.getJobId(), location, generation, true, false);
-    if (!hasRecordedGeneration()
+    if (!hasRecordedGeneration(location)
         && !new RetainedOutputs(context.getFiles())
             .tryPublishPrepared(attempt, StaleOutputs.createPolicy(output))) {
       throw new IOException("another worker is renaming the prepared directory of " + location);
     }
     // A record names no host if all share one directory.
     if ((output.getPartHostsCount() == 0 || output.getPartHostsList().contains(host))
-        && !hasRecordedGeneration()) {
+        && !hasRecordedGeneration(location)) {
       throw new StaggerException(
           ErrorCode.DATA_LOST,
-          "the result is lost, and so are the parts of %s that %s had prepared"
+          "the parts of %s that %s had prepared are lost or moved, and the result is lost or the metadata was rolled back"
               .formatted(location, host));
     }
     return output;
   }
 
-  private boolean hasRecordedGeneration() throws IOException {
-    return OutputGenerations.findGeneration(Path.of(output.getLocation()))
+  private boolean hasRecordedGeneration(String location) throws IOException {
+    return OutputGenerations.findGeneration(Path.of(location))
         .filter(found -> found.number() == output.getGeneration())
         .isPresent();
   }

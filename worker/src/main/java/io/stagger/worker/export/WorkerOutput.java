@@ -59,9 +59,9 @@ final class WorkerOutput implements AutoCloseable {
   private final FileAccess files;
   private final StageAssignment assignment;
   private final ExportOptions options;
-  private final String location;
   private final String host;
   private final long ownGeneration;
+  private volatile String location;
   private @Nullable StagedOutput ownedOutput;
   private long earlierGeneration;
   private boolean isClosed;
@@ -107,6 +107,7 @@ final class WorkerOutput implements AutoCloseable {
     if (isClosed) {
       throw new CancellationException("attempt " + assignment.getAttemptId() + " has ended");
     }
+    location = RecordPaths.resolveExportLocation(assignment, host);
     String token =
         RetainedOutputs.formatToken(
             assignment.getJobId(), ownGeneration, assignment.getAttemptId());
