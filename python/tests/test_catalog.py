@@ -256,6 +256,31 @@ def test_unrecorded_night_of_an_earlier_release_is_not_skipped(download, tmp_pat
         read_centroids(catalog, night)
 
 
+def create_empty_catalog(list_job_files, *, has_running_worker=True):
+    return OutputCatalog(lambda *_: [], bool, list_job_files, set, lambda: has_running_worker)
+
+
+def test_failed_listing_fails_the_search_unless_no_worker_is_running(download, tmp_path):
+    create_directory(download, tmp_path / "01", 0)
+
+    def fail_listing(*_):
+        raise stagger.StaggerError("INVALID_INPUT", "Input/output error")
+
+    with pytest.raises(stagger.StaggerError, match="Input/output error"):
+        create_empty_catalog(fail_listing).find_latest_output(str(tmp_path), "02")
+    catalog = create_empty_catalog(fail_listing, has_running_worker=False)
+    assert catalog.find_latest_output(str(tmp_path), "02").location == str(tmp_path / "01")
+
+
+def test_entry_that_a_worker_cannot_list_fails_the_search_only_if_it_is_later(download, tmp_path):
+    create_directory(download, tmp_path / "02", 0)
+    catalog = create_empty_catalog(lambda *_: [f"{tmp_path}/01", f"{tmp_path}/03"])
+
+    assert catalog.find_latest_output(str(tmp_path), "03").location == str(tmp_path / "02")
+    with pytest.raises(stagger.StaggerError, match=r"UNAVAILABLE.*/03"):
+        catalog.find_latest_output(str(tmp_path), "04")
+
+
 def test_workers_report_whether_they_have_a_file(client, download):
     assert client._has_files(f"{download.location}/job.json")
     assert not client._has_files(f"{download.location}-missing/job.json")

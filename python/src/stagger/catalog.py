@@ -23,14 +23,15 @@ from stagger.status import JobStatus, OutputRecord
 from stagger.storage import list_entries, translate_io_errors
 
 PAGE_SIZE = 100
+FORBIDDEN_LOCATION_TEXT = "is unreadable or outside the allowed roots on host"
 
 
 class OutputCatalog:
     """`send_request` takes a method and a path. Every location must be resolved.
 
     `has_files` returns whether any worker has a file at a location, `list_job_files` the job files
-    that all but the given hosts have in the children of a directory, and `list_absent_hosts` the
-    hosts that are down.
+    that all but the given hosts have in the children of a directory, with the children that they
+    cannot list, and `list_absent_hosts` the hosts that are down.
     """
 
     def __init__(
@@ -39,11 +40,13 @@ class OutputCatalog:
         has_files: Callable[[str], bool],
         list_job_files: Callable[[str, Collection[str]], list[str]],
         list_absent_hosts: Callable[[], set[str]],
+        has_running_worker: Callable[[], bool] = lambda: True,
     ) -> None:
         self._send_request = send_request
         self._has_files = has_files
         self._list_job_files = list_job_files
         self._list_absent_hosts = list_absent_hosts
+        self._has_running_worker = has_running_worker
 
     def list_records(self, parent: str | None, before: str | None = None) -> Iterator[OutputRecord]:
         """Yield the records in `parent`, or all, in descending order. `before` needs `parent`."""
@@ -193,13 +196,15 @@ class OutputCatalog:
 
         Each worker has those as a rule, so the search needs no host that is down.
         """
+        if not self._has_running_worker() and list_entries(parent):
+            return []
         absent_hosts = self._list_absent_hosts()
         while True:
             try:
                 return self._list_names(parent, before, absent_hosts)
             except StaggerError as error:
                 # A worker may not read `parent`, so that is no shared directory.
-                if error.code == "INVALID_INPUT":
+                if FORBIDDEN_LOCATION_TEXT in error.message:
                     return []
                 if error.code != "REFUSED" or not (
                     hosts := self._list_absent_hosts() - absent_hosts
@@ -210,8 +215,14 @@ class OutputCatalog:
     def _list_names(
         self, parent: str, before: str | None, absent_hosts: Collection[str]
     ) -> list[str]:
-        """Return the workers' directories in `parent` that have a job file, in descending order."""
-        names = {PurePath(file).parent.name for file in self._list_job_files(parent, absent_hosts)}
+        """Return the workers' directories in `parent` that may have a job file, last first."""
+        names = set()
+        for path in map(PurePath, self._list_job_files(parent, absent_hosts)):
+            if path.name == JOB_FILE:
+                names.add(path.parent.name)
+            # This machine's view decides an entry that it has and a worker cannot list.
+            elif not os.path.lexists(path):
+                names.add(path.name)
         return sorted((name for name in names if before is None or name < before), reverse=True)
 
     def _is_unrecorded_output(self, location: str) -> bool:

@@ -95,7 +95,11 @@ class Client:
         self._leader_timeout_seconds = leader_timeout_seconds
         self._outage_timeout_seconds = outage_timeout_seconds
         self._catalog = OutputCatalog(
-            self._send_request, self._has_files, self._list_job_files, self._list_absent_hosts
+            self._send_request,
+            self._has_files,
+            self._list_job_files,
+            self._list_absent_hosts,
+            self._has_running_worker,
         )
         Client._latest_instance = self
 
@@ -375,6 +379,10 @@ class Client:
     def _list_absent_hosts(self) -> set[str]:
         workers = self._send_request("GET", "/v1/cluster")["workers"]
         return {worker["host"] for worker in workers if worker["state"] != "UP"}
+
+    def _has_running_worker(self) -> bool:
+        workers = self._send_request("GET", "/v1/cluster")["workers"]
+        return any(worker["state"] == "UP" for worker in workers)
 
     def _submit_keyed_job(
         self, request: JobRequest, key: str, deadline_seconds: float

@@ -7,6 +7,7 @@ import io.stagger.client.RecordedOutput;
 import io.stagger.client.model.JobState;
 import io.stagger.formats.file.InputFile;
 import io.stagger.formats.location.FileAccess;
+import io.stagger.formats.location.ListingRoles;
 import io.stagger.formats.output.StagedOutput;
 import io.stagger.formats.store.TargetState;
 import java.io.File;
@@ -160,7 +161,7 @@ record NightSearch(
       return catalog.mayHaveFiles(formatGlob(dates));
     } catch (StaggerException e) {
       // The workers may not read the parent, as outside their allowed roots.
-      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+      if (!String.valueOf(e.getMessage()).contains(ListingRoles.FORBIDDEN_LOCATION_TEXT)) {
         throw e;
       }
       return false;

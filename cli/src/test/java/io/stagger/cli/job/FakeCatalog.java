@@ -27,7 +27,9 @@ final class FakeCatalog implements OutputCatalog {
   boolean isVerified = true;
   final List<Path> unrecordedOutputs = new ArrayList<>();
   boolean hasAbsentHost;
-  boolean isForbiddenOnWorkers;
+
+  /** The message of the INVALID_INPUT error with which every listing fails, unless it is empty. */
+  String listingError = "";
 
   /** Applies to the records that are put from then on. */
   boolean precedesCatalog;
@@ -113,8 +115,8 @@ final class FakeCatalog implements OutputCatalog {
 
   @Override
   public boolean mayHaveFiles(String location) {
-    if (isForbiddenOnWorkers) {
-      throw StaggerException.invalidInput(location + " is outside the allowed roots");
+    if (!listingError.isEmpty()) {
+      throw StaggerException.invalidInput(listingError);
     }
     var filter = new NameFilter(location, _ -> {});
     return workerFiles.stream().anyMatch(filter::acceptsFile);

@@ -92,9 +92,17 @@ class NightSearchTest {
   @Test
   void skipsNightsInAParentThatTheWorkersCannotRead() throws IOException {
     writeDownload(getNight(1), 1);
-    catalog.isForbiddenOnWorkers = true;
+    catalog.listingError = parent + " is unreadable or outside the allowed roots on host a";
 
     assertThat(findLatestResult(true)).hasValue(getNight(1));
+  }
+
+  @Test
+  void aFailedListingOfTheWorkersFailsTheSearch() throws IOException {
+    writeDownload(getNight(1), 1);
+    catalog.listingError = "cannot read " + parent + ": Input/output error";
+
+    assertThatThrownBy(() -> findLatestResult(true)).hasMessageContaining("Input/output error");
   }
 
   @Test

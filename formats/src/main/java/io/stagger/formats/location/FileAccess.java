@@ -6,6 +6,7 @@ import io.stagger.formats.s3.S3FileStore;
 import io.stagger.formats.s3.S3Location;
 import io.stagger.formats.store.FileStore;
 import io.stagger.formats.store.LocalFileStore;
+import io.stagger.formats.store.NameFilter;
 import io.stagger.formats.store.PendingFile;
 import io.stagger.formats.store.StagingArea;
 import java.io.IOException;
@@ -146,6 +147,17 @@ public final class FileAccess {
    */
   public List<InputFile> listFiles(String location) {
     return createListing(location, FileCount.UNSTATED, _ -> {}).getFiles();
+  }
+
+  /** See {@link LocalFileStore#listFileNames}. {@code location} is local, and may be a glob. */
+  public List<String> listFileNames(String location, Consumer<Path> onDirectory) {
+    try {
+      String root = findListingRoot(location);
+      return localStore.listFileNames(
+          root, new NameFilter(location.substring(root.length()), _ -> {}, onDirectory));
+    } catch (IOException | IllegalArgumentException e) {
+      throw InputFile.createReadError(location, e);
+    }
   }
 
   /** Like {@link #listFiles}, for an input that this process alone reads in full. */

@@ -12,8 +12,15 @@ public final class ListingRoles {
   /** Like {@link #PRESENCE}, but it needs every host to find that there is no file. */
   public static final String ABSENCE = "absence";
 
-  /** Like {@link #PRESENCE}, but it needs every host, and its summary names each file. */
+  /**
+   * Like {@link #PRESENCE}, but it needs every host that it does not skip, and its summary names
+   * each file.
+   */
   public static final String INVENTORY = "inventory";
+
+  /** Identifies the error of a listing whose location a worker may not read. */
+  public static final String FORBIDDEN_LOCATION_TEXT =
+      "is unreadable or outside the allowed roots on host";
 
   private static final String OPTION = "listing-role";
   private static final String VERTEX_VALUES = "vertex-values";

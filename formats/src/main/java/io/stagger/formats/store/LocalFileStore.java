@@ -97,6 +97,48 @@ public final class LocalFileStore implements FileStore {
     }
   }
 
+  /**
+   * Returns the names of the files of {@link #listFiles}, without opening them. A dangling link has
+   * no file. Any other entry below {@code location} that cannot be listed counts as one.
+   */
+  public List<String> listFileNames(String location, NameFilter filter) throws IOException {
+    Path path = Path.of(location);
+    if (!Files.isDirectory(path)) {
+      return List.of(path.toString());
+    }
+    List<String> names = new ArrayList<>();
+    collectFileNames(path, Path.of(""), filter, names);
+    return names.stream().sorted().toList();
+  }
+
+  private void collectFileNames(
+      Path directory, Path relativePath, NameFilter filter, List<String> names) throws IOException {
+    Path realDirectory = resolveAllowedPath(directory);
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(realDirectory)) {
+      filter.reportDirectory(directory);
+      for (Path entry : entries) {
+        Path child = directory.resolve(entry.getFileName());
+        Path relativeChild = relativePath.resolve(entry.getFileName());
+        if (!filter.acceptsDirectory(relativeChild) || child.endsWith("lost+found")) {
+          continue;
+        }
+        try {
+          if (Files.readAttributes(child, BasicFileAttributes.class).isDirectory()) {
+            collectFileNames(child, relativeChild, filter, names);
+          } else if (filter.acceptsFile(relativeChild)) {
+            names.add(child.toString());
+          }
+        } catch (NoSuchFileException ignored) {
+          // The entry is a dangling link, or was deleted during the listing.
+        } catch (IOException | StaggerException e) {
+          names.add(child.toString());
+        }
+      }
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
+    }
+  }
+
   private InputFile describeFile(Path path) throws IOException {
     if (!Files.isRegularFile(resolveAllowedPath(path))) {
       throw StaggerException.invalidInput(path + " is not a regular file");

@@ -232,6 +232,49 @@ class OutputLookupScenarioTest extends OutputScenario {
         .contains("host-3");
   }
 
+  @Test
+  void anInventoryListingSkipsTheAbsentHostsThatItNames() throws IOException {
+    startHosts(4, 4, root);
+    Files.write(Files.createDirectories(getPath(1, "nights/a")).resolve("job.json"), new byte[1]);
+    stopWorkers(3);
+    simulator.runFor(Duration.ofSeconds(20));
+    InputSpec.Builder input =
+        InputSpec.newBuilder()
+            .setLocation(getLocation("nights/*/job.json"))
+            .putAllOptions(ListingRoles.formatOptions(ListingRoles.INVENTORY))
+            .putOptions("accept-lost-shards", "host-3");
+
+    JobView listing =
+        awaitEnd(submitJob(JobSpec.newBuilder().setListingOnly(true).setInput(input)));
+
+    assertThat(listing.getSummary().getMetricsMap())
+        .containsKey("file " + getLocation("nights/a/job.json"));
+  }
+
+  @Test
+  void noLinkOrDifferingCopyFailsAListingOfNights() throws IOException {
+    startHosts(2, 2, root);
+    for (int host = 0; host < 2; host++) {
+      Path night = Files.createDirectories(getPath(host, "nights/a"));
+      Files.write(night.resolve("job.json"), new byte[1 + host]);
+    }
+    Files.createSymbolicLink(getPath(1, "nights/b"), Path.of("a"));
+    Files.createSymbolicLink(getPath(1, "nights/c"), Path.of("removed"));
+    Files.createSymbolicLink(getPath(1, "nights/d"), Path.of("d"));
+
+    JobView listing = listFiles("nights/*/job.json", ListingRoles.INVENTORY);
+
+    assertThat(listing.getSummary().getMetricsMap().keySet())
+        .filteredOn(key -> key.startsWith("file "))
+        .containsExactlyInAnyOrder(
+            "file " + getLocation("nights/a/job.json"),
+            "file " + getLocation("nights/b/job.json"),
+            "file " + getLocation("nights/d"));
+    assertThat(countFiles("nights/{b,c}")).isEqualTo(1);
+    assertThat(countFiles("nights/{c}")).isZero();
+    assertThat(countFiles("nights/{c,d}")).isEqualTo(1);
+  }
+
   private double countFiles(String name) {
     JobView listing = listPresence(name);
     assertThat(listing.getFailure().getMessage()).isEmpty();

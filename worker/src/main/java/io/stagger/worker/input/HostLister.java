@@ -172,6 +172,13 @@ final class HostLister {
               .map(UploadedContent::toFile)
               .toList();
     } else if (files.isVisible(spec.getLocation())) {
+      // The checks of an input would let one unrelated entry hide every other file.
+      if (isLocalPath(spec) && ListingRoles.isPresence(spec.getOptionsMap())) {
+        for (String name : files.listFileNames(spec.getLocation(), onDirectory)) {
+          input.addFilesBuilder().setName(name).setHosts(hostSet);
+        }
+        return input.setVisible(true).build();
+      }
       LocationListing listing = listLocation(spec, onDirectory);
       found = new ArrayList<>(listing.getFiles());
       checksumDirectories.removeJobFiles(spec.getLocation(), found);

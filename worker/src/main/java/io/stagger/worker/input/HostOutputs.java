@@ -159,7 +159,7 @@ final class HostOutputs {
     Path directory = realDirectories.get(file.resolveSibling(""));
     Optional<Output> output =
         directory == null ? enclosingOutput : findOutput(directory, PART_DEPTH - 1);
-    if (output.isEmpty() && Files.isSymbolicLink(file)) {
+    if (output.isEmpty() && Files.isSymbolicLink(file) && Files.isRegularFile(file)) {
       output = findOutput(file.toRealPath().resolveSibling(""), PART_DEPTH - 1);
     }
     return output

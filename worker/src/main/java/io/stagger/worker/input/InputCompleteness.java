@@ -52,7 +52,7 @@ record InputCompleteness(
       boolean needsEveryHost =
           ListingRoles.isInventory(spec.getOptionsMap())
               || (ListingRoles.isAbsence(spec.getOptionsMap()) && input.getFilesCount() == 0);
-      if (needsEveryHost && assignment.getAbsentHostsCount() > 0) {
+      if (needsEveryHost && !listSkippedHosts().containsAll(assignment.getAbsentHostsList())) {
         throw new AbsentHostsException(
             "a machine that is down may have " + spec.getLocation(), assignment);
       }
@@ -331,8 +331,12 @@ record InputCompleteness(
   }
 
   private String describeForbiddenLocation() {
-    return "%s is unreadable or outside the allowed roots on host %s, so %s"
-        .formatted(spec.getLocation(), input.getForbiddingHost(), ShardNames.MISSING_SHARDS_TEXT);
+    return "%s %s %s, so %s"
+        .formatted(
+            spec.getLocation(),
+            ListingRoles.FORBIDDEN_LOCATION_TEXT,
+            input.getForbiddingHost(),
+            ShardNames.MISSING_SHARDS_TEXT);
   }
 
   /** Returns the command-line arguments that set the file count of this input. */

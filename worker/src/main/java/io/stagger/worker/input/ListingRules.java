@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stagger.api.StaggerException;
 import io.stagger.formats.location.InputManifest;
+import io.stagger.formats.location.ListingRoles;
 import io.stagger.transport.proto.InputSpec;
 import io.stagger.transport.proto.Manifest;
 import io.stagger.transport.proto.StageAssignment;
@@ -108,6 +109,7 @@ record ListingRules(StageAssignment assignment, List<InputSpec> specs, Hosts hos
   private boolean mayLackReplicas(InputCompleteness completeness) {
     ListedInput input = completeness.input();
     if (!input.getHasSeparateDirectories()
+        || ListingRoles.isPresence(completeness.spec().getOptionsMap())
         || (assignment.getAbsentHostsCount() == 0 && !completeness.predatesRemoval())) {
       return false;
     }
