@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A line without targets, whose id has another delimiter, never decides the delimiter. */
 class AdjacencyDelimiterTest {
@@ -70,6 +71,15 @@ class AdjacencyDelimiterTest {
             "http://a,http://b\nhttp://b,http://c\nhttp://c,http://a;x=1\n")) {
       assertThat(readEdges(".txt", List.of(text), Map.of("ids", "string"))).hasSize(3);
     }
+  }
+
+  @Test
+  @ExpectedToFail("The bytes have the form of names with spaces between commas.")
+  void titlesWithACommaInEveryLineAreNotSplitAtIt() {
+    String text = "Paris,_Texas Rome Lima\nRome Lima,_Ohio Oslo\nLima,_Ohio Rome\n";
+
+    assertThatThrownBy(() -> readEdges(".txt", List.of(text), Map.of()))
+        .hasMessageContaining("--delimiter");
   }
 
   @Test
