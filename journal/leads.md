@@ -310,3 +310,5 @@ Independent testers and a reviewer (models) left these suspicions, most about 83
 | JSON Lines with the keys "1" and "2" can be refused with `--columns 1,2` | Seen |
 | A warm-start part with zeros in its middle fails the job | Seen |
 | `{previous-date}` skips a night for which the client has an empty directory, whereas Python raises | Seen |
+| An excluded worker sends 1.5 to 2.5 times the bytes of its files during an import | Seen |
+| A repeat of a complete uploaded `run` waits 107 s while a machine is down, against 1 s in a15f75d7 | Seen |

@@ -9,6 +9,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only holder of some blocks has a slow link, and delivers them at its rate. */
 class SlowSoleHolderScenarioTest extends ShortageScenario {
@@ -63,5 +64,28 @@ class SlowSoleHolderScenarioTest extends ShortageScenario {
         .as("%d bytes", byteCount)
         .isNotEmpty()
         .noneMatch(blocks::isUnderReplicated);
+  }
+
+  @Test
+  @ExpectedToFail("the slow target fills the source's window")
+  void aSlowTargetDoesNotDelayRepairToAHealthyOne() {
+    createCluster(4, 4, LARGE_MEMORY_BYTES);
+    cluster.listNodes().forEach(NodeSlot::startIfStopped);
+    cluster.listWorkers().stream().skip(2).forEach(WorkerSlot::losePower);
+    simulator.runFor(Duration.ofSeconds(15));
+    importDataset(kMeans.createSpec().putTuning("partitions-per-worker", "2"));
+    BlockTable blocks = cluster.findLeader().getState().getBlocks();
+    cluster.listWorkers().get(1).losePower();
+    runUntil(() -> blocks.listBlocks().stream().allMatch(blocks::isUnderReplicated));
+    cluster
+        .getNetwork()
+        .setLinkNanosPerByte(cluster.listWorkers().get(2).getHost(), 40 * NANOS_PER_BYTE);
+    cluster.listWorkers().get(2).startIfStopped();
+    simulator.runFor(Duration.ofSeconds(10));
+
+    cluster.listWorkers().get(3).startIfStopped();
+    simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(blocks.listBlocks()).isNotEmpty().noneMatch(blocks::isUnderReplicated);
   }
 }
