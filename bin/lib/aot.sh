@@ -152,6 +152,8 @@ extract_vector_api() {
     "$JAVA_HOME/lib/modules" &&
     "$JAVA_HOME/bin/jar" c0f "$work_directory/vector.jar" -C "$work_directory/$module" . &&
     mv -f "$work_directory/vector.jar" "$cache_directory" &&
+    # The launcher uses the options only beside this file, also during the training.
+    ln -s "$cache_directory/vector.jar" "$work_directory" &&
     echo "\"-Xbootclasspath/a:$cache_directory/vector.jar\"" &&
     echo -XX:+{UnlockExperimentalVMOptions,EnableVector{Support,Reboxing,AggressiveReboxing}} &&
     "$JAVA_HOME/bin/java" --describe-module java.base |

@@ -6,3 +6,5 @@
 - **Fix:** It checks both files, and otherwise uses the JDK's module.
 - **Cost:** None.
 - **Test:** `NodeRestartTest.aWorkerStartsAfterOnlyItsVectorJarWasDeleted` failed before.
+
+The first form of this check broke the recording of the caches, whose options lie in another directory than `vector.jar`. `bin/check-package` showed it, and the training now has a link to that file.
