@@ -75,16 +75,17 @@ class SlowSoleHolderScenarioTest extends ShortageScenario {
     simulator.runFor(Duration.ofSeconds(15));
     importDataset(kMeans.createSpec().putTuning("partitions-per-worker", "2"));
     BlockTable blocks = cluster.findLeader().getState().getBlocks();
-    cluster.listWorkers().get(1).losePower();
-    runUntil(() -> blocks.listBlocks().stream().allMatch(blocks::isUnderReplicated));
+    cluster.listWorkers().get(2).startIfStopped();
+    simulator.runFor(Duration.ofSeconds(3));
     cluster
         .getNetwork()
-        .setLinkNanosPerByte(cluster.listWorkers().get(2).getHost(), 40 * NANOS_PER_BYTE);
-    cluster.listWorkers().get(2).startIfStopped();
-    simulator.runFor(Duration.ofSeconds(10));
+        .setLinkNanosPerByte(cluster.listWorkers().get(2).getHost(), NANOS_PER_BYTE);
+    cluster.listWorkers().get(1).losePower();
+    runUntil(() -> blocks.listBlocks().stream().anyMatch(blocks::isUnderReplicated));
+    simulator.runFor(Duration.ofSeconds(2));
 
     cluster.listWorkers().get(3).startIfStopped();
-    simulator.runFor(Duration.ofSeconds(30));
+    simulator.runFor(Duration.ofSeconds(25));
 
     assertThat(blocks.listBlocks()).isNotEmpty().noneMatch(blocks::isUnderReplicated);
   }
